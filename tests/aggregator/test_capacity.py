@@ -203,8 +203,8 @@ def test_spool_and_cache_together_fit_every_disk(block_count):
     layout = ModelLayout("test", "bfloat16", 0.02, (BlockLayout("block", 2**19, ()),) * 4)
     free_bytes = block_count * 2**20
     for share in (0, 0.5, 1):
-        peak_bytes = int(share * disk.compute_disk_limits(layout, free_bytes, 0).spool_bytes)
-        cache_bytes = disk.compute_disk_limits(layout, free_bytes, peak_bytes).cache_bytes
+        peak_bytes = int(share * disk.compute_disk_limits([layout], free_bytes, 0).spool_bytes)
+        cache_bytes = disk.compute_disk_limits([layout], free_bytes, peak_bytes).cache_bytes
         assert peak_bytes + cache_bytes <= 0.93 * free_bytes
 
 

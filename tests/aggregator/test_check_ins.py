@@ -10,8 +10,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from fedlap.aggregator import ended_jobs
-from fedlap.aggregator.check_in import service
+from fedlap.aggregator import state as aggregator_state
+from fedlap.aggregator.check_in import invitations, service
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.server import run_aggregator
@@ -88,7 +88,11 @@ async def test_an_uninvited_client_gets_the_leaders_decision(leader, monkeypatch
     await exchange_reports(leader, state="running")
     check_in = asyncio.create_task(send_check_in(leader, "new", job_id="earlier", contributed_rounds=9))
     (report,) = await wait_for_reports(leader)
-    assert (report.client_id, report.is_invited, report.check_in) == ("new", False, CheckIn())
+    assert (report.client_id, report.is_invited, report.check_in) == (
+        "new",
+        False,
+        CheckIn(other_job_rounds={"earlier": 9}),
+    )
     await exchange_reports(leader, invited_ids=("new",) * is_invited)
     reply = await check_in
     assert (reply.is_invited, reply.job is not None, reply.assignments) == (is_invited, is_invited, ())
@@ -109,6 +113,8 @@ async def test_a_held_poll_survives_a_change_of_leader(leader):
 
 @pytest.mark.parametrize(("state", "is_finished"), [("ended", True), ("idle", None)])
 async def test_a_cancelled_job_is_announced_as_finished_and_a_paused_one_is_not(leader, state, is_finished):
+    leader.ended_job_ids = ("job-1",) * (state == "ended")
+    await leader.push_view()
     await exchange_reports(leader, state=state)
     reply = await send_check_in(leader, "member", is_invited=True, manifest_version=-1)
     assert (reply.is_invited, reply.job and reply.job.is_finished) == (False, is_finished)
@@ -133,8 +139,7 @@ async def test_a_seal_message_of_another_lineage_does_not_fence_the_leader(leade
 
 async def test_no_version_is_announced_before_the_aggregator_can_serve_it(leader):
     await exchange_reports(leader, latest_version=0)
-    with pytest.raises(UnavailableError, match="view of version 1"):
-        await exchange_reports(leader, latest_version=1)
+    assert (await exchange_reports(leader, latest_version=1)).unadopted_job_ids == {"job-1"}
     assert (await send_check_in(leader, "member")).job.latest_version == 0
 
 
@@ -185,7 +190,7 @@ async def test_one_clients_early_check_ins_do_not_delay_other_uninvited_clients(
 
 
 async def test_one_clients_check_ins_take_one_entry_of_the_candidates(leader, monkeypatch):
-    monkeypatch.setattr(service, "_MAX_CANDIDATE_COUNT", 3)
+    monkeypatch.setattr(invitations, "_MAX_CANDIDATE_COUNT", 3)
     await exchange_reports(leader, latest_version=0, state="idle")
     for client_id in (*["early"] * 3, "other"):
         await send_check_in(leader, client_id)
@@ -244,7 +249,8 @@ async def test_invited_client_gets_the_final_version_after_the_next_job_has_star
     digest = manifest.blocks[manifest.change.block]
     assert await download_file(REVISION_PATH.format(digest=digest, source="raw")) == digest
     assert await download_file(BLOB_PATH.format(digest=manifest.change.patch)) == manifest.change.patch
-    monkeypatch.setattr("fedlap.aggregator.state._ENDED_JOB_SECONDS", 0)
+    del leader.job_views["job-1"]
+    await leader.push_view()
     monkeypatch.setattr("fedlap.aggregator.download.service.VIEW_WAIT_SECONDS", 0.01)
     assert (await send_check_in(leader, "member", is_invited=True)).job.job_id == "job-2"
     with pytest.raises(NotFoundError):
@@ -269,12 +275,13 @@ async def test_invited_client_learns_of_the_end_from_an_aggregator_that_restarte
 
 async def test_ended_job_is_announced_until_it_expires_or_the_install_times_out(leader, monkeypatch):
     async def get_announced_job_id():
+        await leader.get_status(leader.urls[0])
         return (await send_check_in(leader, "member", is_invited=True)).job.job_id
 
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr(ended_jobs, "time", clock)
-    monkeypatch.setattr("fedlap.aggregator.state._ENDED_JOB_SECONDS", 0)
-    leader.ended_job_ids, leader.retained_job_ids = ("job-1",), {"job-1"}
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now, time=time.time)
+    monkeypatch.setattr(aggregator_state, "time", clock)
+    monkeypatch.setattr(service, "time", clock)
+    leader.ended_job_ids, leader.retained_job_ids = ("job-1", "later"), {"job-1"}
     await leader.push_view()
     await leader.start_job(job_id="job-2")
     await exchange_reports(leader, job_id="job-2")
@@ -303,16 +310,15 @@ async def test_downloads_of_an_ended_job_stop_after_its_expiry(leader, monkeypat
             return True
         return False
 
-    monkeypatch.setattr("fedlap.aggregator.state._ENDED_JOB_SECONDS", 0)
     monkeypatch.setattr("fedlap.aggregator.download.service.VIEW_WAIT_SECONDS", 0.01)
-    leader.ended_job_ids, leader.retained_job_ids = ("job-1",), {"job-1"}
+    leader.ended_job_ids, leader.retained_job_ids = ("job-1", "later"), {"job-1"}
     await leader.push_view()
     await leader.start_job(job_id="job-2")
     await exchange_reports(leader, job_id="job-2")
     assert (await send_check_in(leader, "member", is_invited=True)).job.job_id == "job-1"
     assert not await is_download_refused()
     leader.retained_job_ids.clear()
-    monkeypatch.setattr(ended_jobs, "_LOOKUP_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(aggregator_state, "_LOOKUP_INTERVAL_SECONDS", 0)
     assert await wait_until(is_download_refused)
 
 
@@ -330,11 +336,18 @@ async def test_previous_job_is_neither_served_nor_announced_after_its_expiry(lea
     assert (await send_check_in(leader, "member", is_invited=True)).job.job_id == "job-2"
 
 
-async def test_clients_that_name_many_ended_jobs_fill_a_bounded_cache(monkeypatch):
-    monkeypatch.setattr(ended_jobs, "load_ended_catalog", mock.AsyncMock())
-    cache = ended_jobs.EndedJobCache(mock.AsyncMock(), lambda: None)
-    job_ids = [f"job-{index}" for index in range(20)]
-    for job_id in job_ids:
-        cache.request_job(job_id)
-    await wait_until(lambda: cache.has_result(job_ids[-1]))
-    assert list(cache.catalogs) == job_ids[-ended_jobs.MAX_CATALOG_COUNT :]
+async def test_clients_that_name_many_ended_jobs_fill_a_bounded_cache(leader, monkeypatch):
+    monkeypatch.setattr(aggregator_state, "MAX_LOOKED_UP_JOB_COUNT", 2)
+    monkeypatch.setattr("fedlap.aggregator.download.service.VIEW_WAIT_SECONDS", 0.01)
+    paths = {}
+    for index in range(2, 6):
+        paths[leader.job.job_id] = BLOB_PATH.format(digest=leader.chain.descriptor_digest)
+        leader.ended_job_ids, leader.retained_job_ids = tuple(paths), set(paths)
+        await leader.push_view()
+        await leader.start_job(job_id=f"job-{index}")
+    await exchange_reports(leader, job_id="job-5")
+    for job_id in ("job-1", "job-2", "job-1", "job-3"):
+        assert (await send_check_in(leader, "member", job_id=job_id, is_invited=True)).job.job_id == job_id
+    assert await leader.download_path(paths["job-1"]) and await leader.download_path(paths["job-3"])
+    with pytest.raises(NotFoundError):
+        await leader.download_path(paths["job-2"])

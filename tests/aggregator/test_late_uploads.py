@@ -170,9 +170,10 @@ async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_up
     if is_expired:
         del leader.job_views["job-1"]  # The aggregator then cannot load the job's end.
     await leader.start_job(job_id="job-2")
-    assert (await leader.send_upload("client", 1, payload, headers=headers)).status == "counted"
-    if is_expired:
-        with pytest.raises(ForbiddenError, match="job-1 has ended"):
-            await leader.send_upload("client", 1, payload, 1, headers=headers)
-    else:
-        assert (await leader.send_upload("client", 1, payload, 1, headers=headers)).status == "counted"
+    for index in (0, 1):
+        request = leader.send_upload("client", 1, payload, index, headers=headers)
+        if is_expired:
+            with pytest.raises(ForbiddenError, match="job-1 has ended"):
+                await request
+        else:
+            assert (await request).status == "counted"

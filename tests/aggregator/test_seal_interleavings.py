@@ -68,7 +68,7 @@ def simulate_seals(seed):
         if event < 0.2:
             updates[index].add(f"client-{generator.randrange(12)}")
         elif event < 0.22 and step >= takeover_step:
-            fences[index].observe_view(2, "job", [1])
+            fences[index].observe_epoch(2)
             highest[index] = max(highest[index], (2, -1))
         elif event < 0.225:
             fences[index], updates[index], highest[index] = SealFence(), set(), (0, 0)
@@ -115,4 +115,4 @@ def test_freeze_that_arrives_after_its_unfreeze_is_refused():
     fence.unfreeze_round(label)
     with pytest.raises(FencedError):
         fence.freeze_round(label, [])
-    assert not fence.is_frozen("job", 1)
+    assert not fence.is_frozen(1)

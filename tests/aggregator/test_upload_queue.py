@@ -51,12 +51,12 @@ async def test_slot_of_an_absent_client_expires_and_a_started_upload_needs_none(
     monkeypatch.setattr(queue, "_MIN_SLOT_COUNT", 1)
     monkeypatch.setattr(queue, "_LEASE_SECONDS", 0.01)
     uploads = queue.UploadQueue(SimpleNamespace(received_bytes=0))
-    with uploads.track_request((1, "absent"), has_started=False) as entry:
+    with uploads.track_request(("job", 1, "absent"), has_started=False) as entry:
         assert entry.admitted.is_set()
-    with uploads.track_request((1, "next"), has_started=False) as entry:
+    with uploads.track_request(("job", 1, "next"), has_started=False) as entry:
         assert not entry.admitted.is_set()
         await asyncio.wait_for(entry.admitted.wait(), 5)
-        with uploads.track_request((1, "resumed"), has_started=True) as resumed_entry:
+        with uploads.track_request(("job", 1, "resumed"), has_started=True) as resumed_entry:
             assert resumed_entry.admitted.is_set()
 
 
@@ -76,22 +76,26 @@ async def test_slots_grow_for_slow_links_until_a_bottleneck_shows(monkeypatch, b
     monkeypatch.setattr(queue, "time", SimpleNamespace(monotonic=lambda: clock.now))
     uploads = queue.UploadQueue(load)
     with contextlib.ExitStack() as stack:
-        entries += [stack.enter_context(uploads.track_request((1, str(i)), False)) for i in range(3000)]
+        entries += [
+            stack.enter_context(uploads.track_request(("job", 1, str(i)), False)) for i in range(3000)
+        ]
         for _ in range(20):
             clock.now += 2
             load.received_bytes += 1000 * min(count_admitted(), 500 if bottleneck == "link" else 3000)
-            stack.enter_context(uploads.track_request((1, "0"), False))
+            stack.enter_context(uploads.track_request(("job", 1, "0"), False))
     assert expected_range[0] <= count_admitted() <= expected_range[1]
 
 
 def test_cache_shrinks_as_the_spool_grows_and_both_fit_the_disk():
     layout = ModelLayout("test", "bfloat16", 0.02, (BlockLayout("block", 10**8, ()),) * 30)
     free_bytes = 24 * 10**9
-    empty_limits = compute_disk_limits(layout, free_bytes, 0)
+    empty_limits = compute_disk_limits([layout], free_bytes, 0)
     assert empty_limits.spool_bytes > 20 * 10**9 and empty_limits.cache_bytes > 6 * 10**9
     for peak_bytes in (10**10, 17 * 10**9, empty_limits.spool_bytes):
         assert (
-            10**9 < compute_disk_limits(layout, free_bytes, peak_bytes).cache_bytes < free_bytes - peak_bytes
+            10**9
+            < compute_disk_limits([layout], free_bytes, peak_bytes).cache_bytes
+            < free_bytes - peak_bytes
         )
 
 

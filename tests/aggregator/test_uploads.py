@@ -326,7 +326,7 @@ async def test_metrics_count_replies(leader, tmp_path):
 
 @pytest.mark.parametrize(
     "target",
-    ["upload.rounds.plan_fold", "state.check_continuously", "upload.accumulator.Segment._update_sums"],
+    ["upload.rounds.plan_fold", "session.check_continuously", "upload.accumulator.Segment._update_sums"],
 )
 async def test_unexpected_error_in_a_rounds_task_ends_the_aggregator(tmp_path, monkeypatch, target):
     mock_type = mock.AsyncMock if "check" in target else mock.Mock

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.plain import PlainScheme
-from fedlap.aggregator.check_in.replies import ReplyBuilder
+from fedlap.aggregator.check_in.replies import describe_job
 from fedlap.client import events
 from fedlap.client.state.job import JobState
 from fedlap.codec.update import UpdateValidator
@@ -56,10 +56,10 @@ async def test_update_with_a_wrong_base(tmp_path, monkeypatch):
 
 
 async def test_skipped_version(tmp_path, monkeypatch):
-    describe_job, append_manifest = ReplyBuilder._describe_job, ManifestChain.append_manifest
+    append_manifest = ManifestChain.append_manifest
 
-    def omit_version_1(builder, chain, check_in):
-        announcement = describe_job(builder, chain, check_in)
+    def omit_version_1(chain, check_in, version, is_finished):
+        announcement = describe_job(chain, check_in, version, is_finished)
         manifests = announcement.manifests
         is_new_phone = check_in.manifest_version == -1 and len(manifests) > 4
         return (
@@ -73,7 +73,7 @@ async def test_skipped_version(tmp_path, monkeypatch):
             chain.digests.append(manifest.parent)
         return append_manifest(chain, manifest_bytes)
 
-    monkeypatch.setattr(ReplyBuilder, "_describe_job", omit_version_1)
+    monkeypatch.setattr("fedlap.aggregator.check_in.replies.describe_job", omit_version_1)
     monkeypatch.setattr(ManifestChain, "append_manifest", accept_gap)
     async with start_job(tmp_path, replace(SPEC, rounds=10)) as run:
         await run.wait_for_install(4)
@@ -82,11 +82,10 @@ async def test_skipped_version(tmp_path, monkeypatch):
 
 
 async def test_version_altered_between_two_announcements(tmp_path, monkeypatch):
-    describe_job = ReplyBuilder._describe_job
     final_announcements = []
 
-    def alter_last_version(builder, chain, check_in):
-        announcement = describe_job(builder, chain, check_in)
+    def alter_last_version(chain, check_in, version, is_finished):
+        announcement = describe_job(chain, check_in, version, is_finished)
         if announcement.is_finished and announcement.manifests:
             final_announcements.append(announcement)
             if len(final_announcements) > 1:
@@ -96,7 +95,7 @@ async def test_version_altered_between_two_announcements(tmp_path, monkeypatch):
                 )
         return announcement
 
-    monkeypatch.setattr(ReplyBuilder, "_describe_job", alter_last_version)
+    monkeypatch.setattr("fedlap.aggregator.check_in.service.describe_job", alter_last_version)
     async with start_job(tmp_path) as run:
         await run.wait_for_install(SPEC.rounds, 3)
     assert_only_violation(tmp_path, "P1", "version 3 was altered")

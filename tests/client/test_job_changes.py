@@ -76,8 +76,7 @@ def test_spent_budget_is_no_refusal_until_the_last_paid_round_is_committed() -> 
         check_in = replies.normalise_check_in(request)
         assert (check_in.is_available, check_in.refusal is None) == (is_available, is_available)
     driver.machine.job.is_announced = True
-    reply = replies.create_uninvited_reply(check_in, 1.0)
-    driver.end(ops.SendCheckIn, replace(reply, is_refusal_deferred=replies.has_open_paid_round(request)))
+    driver.end(ops.SendCheckIn, replies.create_uninvited_reply(request, 1.0))
     assert not driver.list_actions(ops.Exit)
 
 

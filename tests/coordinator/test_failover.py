@@ -64,7 +64,7 @@ async def test_a_pause_or_a_change_of_leader_in_the_last_round_keeps_the_losses_
     failures, exchange_reports = [], CheckInService.exchange_reports
 
     def forget_reports(service, *arguments):
-        service._latest_reports.clear()
+        service.invitations._latest_reports.clear()
         return exchange_reports(service, *arguments)
 
     async def interrupt_last_round(step, round_number):

@@ -171,9 +171,8 @@ class ScriptedLeader:
         previous_ids = [job_id for job_id in self.ended_job_ids if job_id != job.job_id]
         view = messages.ClusterView(
             self.epoch,
-            {job.job_id: job},
+            {key: item for key, item in self.job_views.items() if key in (*previous_ids[-1:], job.job_id)},
             ended_job_ids=LogReference(tail=self.ended_job_ids),
-            previous_jobs={key: item for key, item in self.job_views.items() if key in previous_ids[-1:]},
         )
         await asyncio.gather(*(self.exchange_messages(url, view=view) for url in urls or self.urls))
         self._views |= dict.fromkeys(urls or self.urls, view)

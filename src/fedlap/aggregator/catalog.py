@@ -1,25 +1,15 @@
 """A job's announced history, indexed by the digests that devices may download."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
-from typing import NamedTuple, TypeVar
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from fedlap.model.history import get_snapshot_source
-from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.log import Log
 from fedlap.protocol.manifest import ManifestChain
 
 # Each concurrent request of a node that has just started costs the leader a TLS handshake.
 _MANIFEST_BATCH_SIZE = 4
-
-JobT = TypeVar("JobT")
-
-
-def get_only_job(jobs: Mapping[str, JobT]) -> JobT | None:
-    """Return the entry of a message from the leader. An aggregator serves one job at a time."""
-    if len(jobs) > 1:
-        raise InvalidInputError(f"this aggregator serves one job at a time, and got {', '.join(jobs)}")
-    return next(iter(jobs.values()), None)
 
 
 class Revision(NamedTuple):

@@ -1,13 +1,15 @@
-"""Divides the disk between the spool and the download cache, and says when it halts the oldest round."""
+"""Divides the disk between the spool and the download cache, and says when it halts a job."""
 
 import asyncio
 import contextlib
 import shutil
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from fedlap.aggregator.download.cache import FileCache
+from fedlap.aggregator.session import JobSession
 from fedlap.aggregator.state import AggregatorState
 from fedlap.protocol.layout import ModelLayout
 
@@ -28,17 +30,19 @@ class DiskLimits(NamedTuple):
 
 
 def compute_disk_limits(
-    layout: ModelLayout | None, available_bytes: int, spool_peak_bytes: int
+    layouts: Sequence[ModelLayout], available_bytes: int, spool_peak_bytes: int
 ) -> DiskLimits:
     """The cache shrinks as the spool grows, because a cached file can be built again."""
     usable_bytes, max_cache_bytes = (
         int(_USABLE_SHARE * available_bytes),
         int(_CACHE_DISK_SHARE * available_bytes),
     )
-    if layout is None:
+    if not layouts:
         return DiskLimits(usable_bytes - max_cache_bytes, max_cache_bytes)
-    block_sizes = [block.size_bytes for block in layout.blocks]
-    model_bytes = sum(block_sizes) + sum(asset.size_bytes for asset in layout.stored_assets)
+    block_sizes = [block.size_bytes for layout in layouts for block in layout.blocks]
+    model_bytes = sum(block_sizes) + sum(
+        asset.size_bytes for layout in layouts for asset in layout.stored_assets
+    )
     min_cache_bytes = min(_CACHE_MIN_BLOCK_COUNT * max(block_sizes), max_cache_bytes)
     cache_bytes = min(_CACHE_MODEL_COUNT * model_bytes, max_cache_bytes, usable_bytes - spool_peak_bytes)
     return DiskLimits(usable_bytes - min_cache_bytes, max(cache_bytes, min_cache_bytes))
@@ -53,39 +57,43 @@ async def limit_disk_continuously(
         return shutil.disk_usage(directory).free + state.spool.allocated_bytes + cache.size_bytes
 
     while True:
-        layout = catalog.job.layout if (catalog := state.catalog) else None
+        catalogs = state.list_viewed_catalogs()
         # Writes to a disk that cannot be measured fail too, and that is reported.
         with contextlib.suppress(OSError):
             available_bytes = await asyncio.to_thread(measure_available_bytes)
-            limits = compute_disk_limits(layout, available_bytes, state.spool.peak_bytes)
+            peak_bytes = sum(item.quota.peak_bytes for item in state.sessions.values() if item.rounds)
+            limits = compute_disk_limits([item.job.layout for item in catalogs], available_bytes, peak_bytes)
             state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
             cache.set_limit(limits.cache_bytes)
-        state.storage_problem = _find_storage_problem(state, cache, max_spool_bytes)
-        state.can_merge_updates = bool(_list_update_sizes(state))
-        if state.catalog is catalog:
+        state.update_quotas()
+        for session in state.sessions.values():
+            if session.rounds:
+                session.storage_problem = _find_storage_problem(session, cache, max_spool_bytes)
+                session.can_merge_updates = bool(_list_update_sizes(session))
+        if state.list_viewed_catalogs() == catalogs:
             await state.changed.wait_for_change(_INTERVAL_SECONDS)
 
 
-def _list_update_sizes(state: AggregatorState) -> list[int]:
+def _list_update_sizes(session: JobSession) -> list[int]:
     """Return the sizes of the files of the oldest round's complete updates."""
-    uploads = state.rounds[min(state.rounds)].uploads.values() if state.rounds else ()
+    uploads = session.get_oldest_round().uploads.values()
     return [item.size_bytes for item in uploads if item.contribution is not None and not item.is_merged]
 
 
-def _find_storage_problem(state: AggregatorState, cache: FileCache, max_spool_bytes: int) -> str | None:
+def _find_storage_problem(session: JobSession, cache: FileCache, max_spool_bytes: int) -> str | None:
     """Return why the oldest round can get no further update here, even if all other uploads are dropped."""
-    if not state.rounds:
-        return None
-    spool, oldest_round = state.spool, state.rounds[min(state.rounds)]
+    spool, limit_bytes = session.quota.spool, session.quota.limit_bytes
+    oldest_round = session.get_oldest_round()
     start_time = time.monotonic() - _FAILURE_REPORT_SECONDS
     refused_bytes, refused_at = oldest_round.last_refusal
     needed_bytes = refused_bytes if refused_at > start_time else oldest_round.min_update_size_bytes
-    sizes = _list_update_sizes(state)
-    if sum(sizes) + needed_bytes > spool.limit_bytes:
+    sizes = _list_update_sizes(session)
+    if sum(sizes) + needed_bytes > limit_bytes:
         cause = "spool_limit_bytes" if spool.limit_bytes == max_spool_bytes else "the free disk space"
+        scope = " this job" if limit_bytes < spool.limit_bytes else ""
         return (
             f"its spool holds {len(sizes)} updates of round {oldest_round.number}, and one more of "
-            f"{needed_bytes} bytes exceeds the {spool.limit_bytes} bytes that {cause} allows"
+            f"{needed_bytes} bytes exceeds the {limit_bytes} bytes that {cause} allows{scope}"
         )
     for name, failure in (("spool", spool.write_failure), ("download cache", cache.write_failure)):
         if failure is not None and failure[1] > start_time:

@@ -95,6 +95,7 @@ class ExchangeService:
                     first_contacts,
                     idle_count,
                     fleet_snapshot=snapshot,
+                    unadopted_job_ids=self._check_ins.invitations.unadopted_job_ids,
                     outdated_ids=self._check_ins.format_gate.pop_refused_ids(),
                 )
             )

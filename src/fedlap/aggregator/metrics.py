@@ -16,7 +16,6 @@ class AggregatorMetrics:
         self.upload_bytes = create_counter("upload_bytes", "Payload bytes spooled.")
         self.downloads = create_counter("downloads", "Download requests by kind.", "kind")
         self.seals = create_counter("seals", "Freeze requests accepted.")
-        rounds = state.rounds.values()
         for name, description, get_value in (
             ("spool_bytes", "Bytes reserved by uploads.", lambda: state.spool.reserved_bytes),
             ("spool_limit_bytes", "Limit of spool_bytes.", lambda: state.spool.limit_bytes),
@@ -26,12 +25,20 @@ class AggregatorMetrics:
                 lambda: state.spool.corrupt_count + cache.corrupt_count,
             ),
             ("cache_bytes", "Bytes in the download cache.", lambda: cache.size_bytes),
-            ("active_uploads", "Bodies arriving now.", lambda: sum(len(each.transfers) for each in rounds)),
-            ("updates", "Complete updates held.", lambda: sum(len(each.contributions) for each in rounds)),
+            (
+                "active_uploads",
+                "Bodies arriving now.",
+                lambda: sum(len(each.transfers) for each in state.list_rounds()),
+            ),
+            (
+                "updates",
+                "Complete updates held.",
+                lambda: sum(len(each.contributions) for each in state.list_rounds()),
+            ),
             (
                 "latest_version",
-                "Latest version in the view, or -1.",
-                lambda: state.catalog.chain.latest_version if state.catalog else -1,
+                "Latest version of the view's newest job, or -1.",
+                lambda: next((item.chain.latest_version for item in state.list_viewed_catalogs()[::-1]), -1),
             ),
         ):
             Gauge(f"fedlap_aggregator_{name}", description, registry=registry).set_function(get_value)

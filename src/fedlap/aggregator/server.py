@@ -92,7 +92,7 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
                 exchanges.wait_for_other_lineage(),
                 drain_on_request(stop_requested, state, check_ins, coordinators),
                 coordinators.register_continuously(address),
-                state.watch_round_tasks(),
+                state.watch_tasks(),
                 disk_probe.run(),
                 sample_file.save_continuously(),
                 key_holder_probe.run(),

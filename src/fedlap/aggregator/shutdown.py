@@ -26,22 +26,30 @@ async def drain_on_request(
     """Return once a stop is requested, and no upload is held or no commit of them can be expected."""
     await stop_requested.wait()
     state.is_stopping = True
-    if not (last_round := state.find_last_held_round()):
-        return
     start_time = time.monotonic()
-    due_seconds = max(check_ins.last_deadline - start_time, 0.0)
-    timeout_seconds = min(
-        2 * due_seconds + _COMMIT_STALL_TIMEOUTS * check_ins.stall_timeout_seconds, MAX_STOP_SECONDS
-    )
-    logger.info(
-        "stopping after the commit of round %d, within %.0f s; SIGINT stops at once",
-        last_round,
-        timeout_seconds,
-    )
-    while state.find_last_held_round():
-        is_overdue = time.monotonic() > start_time + timeout_seconds
-        if is_overdue or not check_ins.is_job_running() or coordinators.find_problem():
-            upload_count = sum(len(open_round.uploads) for open_round in state.rounds.values())
+    timeouts = {
+        job_id: min(
+            2 * max(replies.get_last_deadline() - start_time, 0.0)
+            + _COMMIT_STALL_TIMEOUTS * replies.job.stall_timeout_seconds,
+            MAX_STOP_SECONDS,
+        )
+        for job_id, replies in check_ins.invitations.jobs.items()
+    }
+    for job_id, session in state.sessions.items():
+        if last_round := session.find_last_held_round():
+            logger.info(
+                "stopping after the commit of round %d of job %s, within %.0f s; SIGINT stops at once",
+                *(last_round, job_id, timeouts.get(job_id, 0.0)),
+            )
+
+    def is_commit_expected(job_id: str) -> bool:
+        return time.monotonic() <= start_time + timeouts.get(job_id, 0.0) and check_ins.is_job_running(job_id)
+
+    while held_rounds := [item for item in state.list_rounds() if item.uploads]:
+        if coordinators.find_problem() or not any(
+            is_commit_expected(item.job.job_id) for item in held_rounds
+        ):
+            upload_count = sum(len(item.uploads) for item in held_rounds)
             logger.warning("stopping without a commit, so clients must send %d uploads again", upload_count)
             return
         await asyncio.sleep(_POLL_SECONDS)

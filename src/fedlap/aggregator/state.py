@@ -1,42 +1,41 @@
-"""What an aggregator knows: the leader's latest view, the open rounds and the seal."""
+"""What an aggregator knows: the leader's latest view, and a session for each job."""
 
 import asyncio
-import functools
 import logging
+import math
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Coroutine, Mapping
 from concurrent.futures import Executor
 
-from fedlap.aggregator.catalog import JobCatalog, get_only_job
+from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
-from fedlap.aggregator.ended_jobs import EndedJobCache
 from fedlap.aggregator.load import LoadMeter
-from fedlap.aggregator.previous_job import PreviousJobLoader
-from fedlap.aggregator.seal.fence import SealFence
+from fedlap.aggregator.session import JobSession, SessionContext
 from fedlap.aggregator.upload.queue import UploadQueue
-from fedlap.aggregator.upload.range_checks import check_continuously
+from fedlap.aggregator.upload.quota import divide_spool
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import Spool
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import Log, LogLoader, LogSet
-from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobProgress, JobView
+from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobProgress
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.transport.tls.transfers import FileTransmission
 
 VIEW_WAIT_SECONDS = 2.0
 """The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
+MAX_LOOKED_UP_JOB_COUNT = 8
+"""Bounds the memory that clients can fill by naming ended jobs."""
 
-# After this time the previous job is served from EndedJobCache.
-_ENDED_JOB_SECONDS = 3600.0
+# The longest time for which one job's load delays the exchange of the others.
+_LOAD_WAIT_SECONDS = 0.2
+# The leader is asked again for an ended job after this time, because the job may have expired.
+_LOOKUP_INTERVAL_SECONDS = 60.0
+# An ended job's clients join no other while it loads, so they wait only this long for unreadable blobs.
+_MAX_FAILING_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
-
-
-def _log_load_failure(task: asyncio.Task[None]) -> None:
-    if not task.cancelled() and (error := task.exception()) is not None:
-        logger.warning("loading the leader's view failed: %s", error)
 
 
 class AggregatorState:
@@ -47,66 +46,55 @@ class AggregatorState:
         self.lineage_id: str | None = None
         """That of the first leader to make contact. All other state belongs to it."""
         self.view: ClusterView | None = None
-        self.catalog: JobCatalog | None = None
-        self.previous_catalog: JobCatalog | None = None
-        """Answers late uploads of the job before the current one."""
-        self.previous_job_loader = PreviousJobLoader(coordinators.read_blob, self._adopt_previous_catalog)
-        self._job_changed_at = 0.0
-        self.rounds: dict[int, OpenRound] = {}
-        self.fence = SealFence()
+        self.sessions: dict[str, JobSession] = {}
+        """The jobs of the view, and the ended ones that clients have named, least recently first."""
         self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes, self._renew_incarnation)
-        self.storage_problem: str | None = None
-        self.can_merge_updates = False
         self.load = LoadMeter()
         self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
-        """Notified when the view changes or a seal ends."""
-        self.ended_jobs = EndedJobCache(coordinators, self.changed.notify)
+        """Notified when the view or a session's catalog changes, or a seal ends."""
+        self._context = SessionContext(
+            coordinators, node.key_holders, self.spool, executor, self._start_task, self._record_change
+        )
         self._logs = LogLoader(coordinators.read_blob)
-        self._manifest_digests: Log[str] = Log()
+        self._log_task: asyncio.Task[Log[str]] | None = None
         self._ended_job_ids = LogSet()
-        self._coordinators = coordinators
-        self._executor = executor
-        self._key_holders = node.key_holders
-        self._round_tasks: dict[int, asyncio.Task[None]] = {}
-        self._ended_tasks: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
-        self._loading_catalog: JobCatalog | None = None
-        self._view_task: asyncio.Task[None] | None = None
+        self._viewed_job_ids: set[str] = set()
+        self._lookups: dict[str, asyncio.Task[None]] = {}
+        self._lookup_times: dict[str, float] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._failed_tasks: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 
     def get_round(self, job_id: str, round_number: int) -> OpenRound | None:
-        open_round = self.rounds.get(round_number)
-        return open_round if open_round is not None and open_round.job.job_id == job_id else None
+        return self.sessions[job_id].rounds.get(round_number) if job_id in self.sessions else None
 
-    def get_ended_catalog(self) -> JobCatalog | None:
-        """Return the previous job while its clients may install its final version, if that is known."""
-        catalog, is_recent = (
-            self.previous_catalog,
-            time.monotonic() < self._job_changed_at + _ENDED_JOB_SECONDS,
-        )
-        # The view omits a job that has expired.
-        job = get_only_job(self.view.previous_jobs) if self.view else None
-        if catalog is None or job is None or job.descriptor_digest != catalog.chain.descriptor_digest:
-            return None
-        return catalog if catalog.is_complete and is_recent else None
+    def get_catalog(self, job_id: str) -> JobCatalog | None:
+        return self.sessions[job_id].catalog if job_id in self.sessions else None
+
+    def list_rounds(self) -> list[OpenRound]:
+        return [item for session in self.sessions.values() for item in session.rounds.values()]
+
+    def list_catalogs(self) -> list[JobCatalog]:
+        return [session.catalog for session in self.sessions.values() if session.catalog]
+
+    def list_viewed_catalogs(self) -> list[JobCatalog]:
+        return [catalog for catalog in self.list_catalogs() if catalog.job.job_id in self._viewed_job_ids]
 
     def has_job_ended(self, job_id: str) -> bool:
         return job_id in self._ended_job_ids
 
-    def find_last_held_round(self) -> int:
-        """Return the latest open round with a complete or incomplete upload, or 0."""
-        return max((number for number, open_round in self.rounds.items() if open_round.uploads), default=0)
-
     def get_status(self, cursors: Mapping[str, Mapping[int, int]]) -> AggregatorStatus:
         jobs = {}
-        if self.catalog is not None and self.rounds:
-            job_id = self.catalog.job.job_id
-            rounds = tuple(
+        for job_id, session in self.sessions.items():
+            if rounds := tuple(
                 item.get_progress(
-                    cursors.get(job_id, {}).get(number, 0), self.upload_queue.count_waiting(number)
+                    cursors.get(job_id, {}).get(number, 0), self.upload_queue.count_waiting(job_id, number)
                 )
-                for number, item in sorted(self.rounds.items())
-            )
-            jobs[job_id] = JobProgress(rounds, self.storage_problem, self.can_merge_updates)
+                for number, item in sorted(session.rounds.items())
+            ):
+                jobs[job_id] = JobProgress(
+                    rounds, session.storage_problem, session.can_merge_updates, session.quota.limit_bytes
+                )
         return AggregatorStatus(
             self.incarnation,
             jobs,
@@ -117,93 +105,126 @@ class AggregatorState:
             self.is_stopping,
         )
 
+    def update_quotas(self) -> None:
+        demands = {
+            job_id: sum(item.job.spec.clients_per_round * item.max_update_size_bytes for item in rounds)
+            for job_id, session in self.sessions.items()
+            if (rounds := session.rounds.values())
+        }
+        for job_id, limit_bytes in divide_spool(self.spool.limit_bytes, demands).items():
+            self.sessions[job_id].quota.limit_bytes = limit_bytes
+
     async def apply_view(self, view: ClusterView) -> None:
-        """Adopt `view`, even if the caller is cancelled meanwhile. Calls must not overlap.
+        """Start the loads that `view` needs, and wait for them unless that delays another job.
 
-        The leader abandons an exchange after a timeout, and a first load can take many times as long.
+        The loads outlive this call, because the leader abandons an exchange after a timeout.
         """
-        if self._view_task is not None and not self._view_task.done():
-            await asyncio.wait([self._view_task])
-        self._view_task = asyncio.create_task(self._load_view(view))
-        try:
-            await asyncio.shield(self._view_task)
-        except asyncio.CancelledError:
-            logger.info("the leader's request has ended, and the load of its view continues")
-            self._view_task.add_done_callback(_log_load_failure)
-            raise
-
-    async def _load_view(self, view: ClusterView) -> None:
-        """Fetch what `view` names, then adopt it in one step."""
-        ended_job_ids = await self._logs.load_log(view.ended_job_ids, str)
-        job, previous_job = get_only_job(view.jobs), get_only_job(view.previous_jobs)
-        catalog = None if job is None else await self._load_catalog(job)
-        # No await separates the catalog's newest manifests from the following changes.
-        self._update_rounds(catalog, job.open_rounds if job else ())
-        self._ended_job_ids.follow_log(ended_job_ids)
-        if catalog is not None:
-            catalog.is_complete = self.has_job_ended(catalog.job.job_id)
-        if catalog is not self.catalog:
-            self.previous_catalog, self.catalog = self.catalog or self.previous_catalog, catalog
-            self._job_changed_at = time.monotonic()
-        self.previous_job_loader.follow_view(previous_job, self.previous_catalog)
+        if self._log_task is not None:
+            await asyncio.gather(asyncio.shield(self._log_task), return_exceptions=True)
+        self._log_task = asyncio.create_task(self._logs.load_log(view.ended_job_ids, str))
+        self._ended_job_ids.follow_log(await asyncio.shield(self._log_task))
+        for job_id in self._viewed_job_ids - view.jobs.keys():
+            self._close_session(job_id)
+        self._viewed_job_ids, changed_sessions = set(view.jobs), []
+        for job_id, job in view.jobs.items():
+            session = self._open_session(job_id)
+            session.fence.observe_epoch(view.epoch)
+            if session.follow_view(job, self.has_job_ended(job_id)):
+                changed_sessions.append(session)
+        self._record_change()
+        await self.changed.wait_until(
+            lambda: not any(item.is_loading for item in changed_sessions), _LOAD_WAIT_SECONDS
+        )
+        # An aggregator that can serve no job fails the exchange, so that clients are not sent to it.
+        sessions = [self.sessions[job_id] for job_id in view.jobs if not self.has_job_ended(job_id)]
+        while sessions and all(item.is_loading for item in sessions):
+            if all(item.load_error for item in sessions):
+                raise UnavailableError(str(sessions[0].load_error))
+            await self.changed.wait_for_change()
         self.view = view
-        self.fence.observe_view(view.epoch, job.job_id if job else None, self.rounds)
         self.changed.notify()
 
-    def _adopt_previous_catalog(self, catalog: JobCatalog) -> None:
-        self.previous_catalog = catalog
-        self.changed.notify()
+    async def load_ended_catalog(self, job_id: str) -> JobCatalog | None:
+        """Return None if the job has expired or is unreadable. Raise UnavailableError while it loads."""
 
-    async def watch_round_tasks(self) -> None:
-        """Raise the error that ends a round's task. The process must exit, so that its clients move."""
-        (await self._ended_tasks.get()).result()
+        def has_result() -> bool:
+            if (session := self.sessions.get(job_id)) is None:
+                return job_id in self._lookup_times
+            return not session.is_loading or time.monotonic() > session.failing_since + _MAX_FAILING_SECONDS
+
+        self.request_lookup(job_id)
+        if not await self.changed.wait_until(has_result, VIEW_WAIT_SECONDS):
+            raise UnavailableError(f"this aggregator is loading job {job_id}", VIEW_WAIT_SECONDS / 8)
+        catalog = self.get_catalog(job_id)
+        return catalog if catalog and catalog.is_complete else None
+
+    def request_lookup(self, job_id: str) -> None:
+        """Ask the leader for a job outside the view, unless its answer is recent."""
+        if job_id in self._viewed_job_ids or job_id in self._lookups:
+            return
+        if job_id in self.sessions:
+            self.sessions[job_id] = self.sessions.pop(job_id)
+        if time.monotonic() >= self._lookup_times.get(job_id, -math.inf) + _LOOKUP_INTERVAL_SECONDS:
+            self._lookups[job_id] = self._start_task(self._look_up_job(job_id))
+
+    async def watch_tasks(self) -> None:
+        """Raise the error that ends a session's task. The process must exit, so that its clients move."""
+        (await self._failed_tasks.get()).result()
 
     def close(self) -> None:
-        if self._view_task is not None:
-            self._view_task.cancel()
-        self.previous_job_loader.close()
-        self.ended_jobs.close()
-        self._update_rounds(None, ())
+        for job_id in list(self.sessions):
+            self._close_session(job_id)
+        for task in filter(None, (*self._tasks, self._log_task)):
+            task.cancel()
+
+    async def _look_up_job(self, job_id: str) -> None:
+        try:
+            job = await self._context.coordinators.fetch_ended_job(job_id)
+        except UnavailableError as error:
+            logger.info("the lookup of job %s failed: %s", job_id, error)
+            return
+        finally:
+            del self._lookups[job_id]
+        if job_id in self._viewed_job_ids:
+            return
+        if job is not None:
+            self._open_session(job_id).follow_view(job, has_ended=True)
+        elif job_id in self.sessions:
+            self._close_session(job_id)
+        self._lookup_times[job_id] = time.monotonic()
+        for key in [key for key in self.sessions if key not in self._viewed_job_ids][
+            :-MAX_LOOKED_UP_JOB_COUNT
+        ]:
+            self._close_session(key)
+        self.changed.notify()
+
+    def _open_session(self, job_id: str) -> JobSession:
+        if job_id not in self.sessions:
+            self.sessions[job_id] = JobSession(self._context)
+        return self.sessions[job_id]
+
+    def _close_session(self, job_id: str) -> None:
+        self.sessions.pop(job_id).close()
+        self._lookup_times.pop(job_id, None)
 
     def _renew_incarnation(self) -> None:
         """As after a restart, the leader forgets the offers, and clients ask whether their update is held."""
-        self.incarnation, self.storage_problem = secrets.token_hex(8), None
-        self.fence.abort_seal()
+        self.incarnation = secrets.token_hex(8)
+        for session in self.sessions.values():
+            session.storage_problem = None
+            session.fence.abort_seal()
         self.changed.notify()
 
-    async def _load_catalog(self, job: JobView) -> JobCatalog:
-        # A failed load leaves its progress in _loading_catalog.
-        catalog = self._loading_catalog
-        if catalog is None or catalog.chain.descriptor_digest != job.descriptor_digest:
-            catalog = JobCatalog(await self._coordinators.read_blob(job.descriptor_digest))
-            self._loading_catalog = catalog
-        self._manifest_digests = await self._logs.load_log(job.manifest_digests, str)
-        await catalog.load_manifests(self._manifest_digests, self._coordinators.read_blob)
-        return catalog
+    def _record_change(self) -> None:
+        self.update_quotas()
+        self.changed.notify()
 
-    def _update_rounds(self, catalog: JobCatalog | None, open_rounds: tuple[int, ...]) -> None:
-        for number in list(self.rounds):
-            if catalog is not self.catalog or number not in open_rounds:
-                self._round_tasks.pop(number).cancel()
-                self.rounds.pop(number).close()
-                self.storage_problem = None
-        if catalog is not self.catalog:
-            self.spool.peak_bytes = 0
-        if catalog is None:
-            return
-        for number in set(open_rounds) - set(self.rounds):
-            open_round = self.rounds[number] = OpenRound(
-                catalog.chain, number, self.spool, self._executor, self._key_holders.sample_key
-            )
-            is_frozen = functools.partial(self.fence.is_frozen, catalog.job.job_id, number)
-            self._round_tasks[number] = asyncio.create_task(
-                run_until_first_exit(
-                    open_round.fold_continuously(is_frozen),
-                    check_continuously(open_round, self._key_holders),
-                )
-            )
-            self._round_tasks[number].add_done_callback(self._record_task_end)
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._record_task_end)
+        return task
 
     def _record_task_end(self, task: asyncio.Task[None]) -> None:
-        if not task.cancelled():
-            self._ended_tasks.put_nowait(task)
+        self._tasks.remove(task)
+        if not task.cancelled() and task.exception() is not None:
+            self._failed_tasks.put_nowait(task)

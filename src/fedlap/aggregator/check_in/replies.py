@@ -1,9 +1,8 @@
-"""The reply to any client, from one announcement. No I/O."""
+"""The replies to clients, from the leader's announcement. No I/O."""
 
 from msgspec.structs import replace
 
-from fedlap.aggregator.catalog import get_only_job
-from fedlap.protocol.announcements import AnnouncedJob, Announcement
+from fedlap.protocol.announcements import Announcement
 from fedlap.protocol.device_messages import (
     MAX_MANIFESTS_PER_REPLY,
     Assignment,
@@ -15,14 +14,55 @@ from fedlap.protocol.device_messages import (
 from fedlap.protocol.manifest import ManifestChain
 
 
+def describe_job(chain: ManifestChain, check_in: CheckIn, version: int, is_finished: bool) -> JobAnnouncement:
+    first_version = check_in.manifest_version + 1
+    stop_version = min(version + 1, first_version + MAX_MANIFESTS_PER_REPLY)
+    return JobAnnouncement(
+        job_id=chain.descriptor.job_id,
+        descriptor_digest=chain.descriptor_digest,
+        latest_version=version,
+        latest_digest=chain.digests[version],
+        is_finished=is_finished,
+        manifests=tuple(
+            chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
+        ),
+    )
+
+
+def create_uninvited_reply(
+    announcement: Announcement, retry_seconds: float, ended_job: JobAnnouncement | None = None
+) -> CheckInReply:
+    return CheckInReply(
+        is_invited=False,
+        position=announcement.position,
+        retry_after_seconds=round(retry_seconds, 3),
+        job=ended_job,
+        aggregators=announcement.aggregators,
+        download_urls=announcement.download_urls if ended_job else (),
+        stall_timeout_seconds=announcement.failure_timeout_seconds,
+    )
+
+
 class ReplyBuilder:
-    def __init__(self, announcement: Announcement, chain: ManifestChain | None, received_at: float) -> None:
-        """`chain` is that of the announced job, and holds at least the announced version."""
+    """Answers the clients of one job."""
+
+    def __init__(self, announcement: Announcement, chain: ManifestChain, received_at: float) -> None:
+        """`chain` holds at least the announced version."""
+        self.descriptor, self.job_id = chain.descriptor, chain.descriptor.job_id
+        self.job = announcement.jobs[self.job_id]
+        self.epoch = announcement.position.epoch
+        self.state_tag = f"{self.epoch}.{self.job.number or announcement.number}"
+        self.adopt_header(announcement)
+        self._chain = chain
+        self._received_at = received_at
+        self._cohort_indices = {
+            item.round: {client_id: index for index, client_id in enumerate(item.client_ids)}
+            for item in self.job.rounds
+        }
+
+    def adopt_header(self, announcement: Announcement) -> None:
+        """Take everything but the job's entry from `announcement`."""
         self.announcement = announcement
-        self.job_id, self.job = (
-            next(iter(announcement.jobs), None),
-            get_only_job(announcement.jobs) or AnnouncedJob(),
-        )
         self._aggregators = tuple(
             replace(
                 item,
@@ -31,19 +71,13 @@ class ReplyBuilder:
             )
             for item in announcement.aggregators
         )
-        self.announcement_id = (announcement.position.epoch, announcement.number)
-        self.state_tag = f"{announcement.position.epoch}.{announcement.number}"
-        self._chain = chain
-        self._received_at = received_at
-        self._cohort_indices = {
-            item.round: {client_id: index for index, client_id in enumerate(item.client_ids)}
-            for item in self.job.rounds
-        }
 
     def list_invited_ids(self) -> set[str]:
         if self.job.state != "running":
             return set()
-        return set(self.job.unassigned_ids).union(*self._cohort_indices.values())
+        return set(self.job.unassigned_ids).union(*self._cohort_indices.values()) - set(
+            self.job.uninvited_ids
+        )
 
     def get_last_deadline(self) -> float:
         """Return the monotonic time by which the uploads of all announced rounds are due."""
@@ -55,14 +89,7 @@ class ReplyBuilder:
         """Return a first contact in place of a check-in about another job, whose obstacles are that job's."""
         if self.has_open_paid_round(check_in):
             return replace(check_in, refusal=None, is_available=check_in.has_examples)
-        if check_in.job_id == self.job_id:
-            return check_in
-        has_obstacle = check_in.refusal is not None or not check_in.has_examples
-        return CheckIn(
-            is_available=check_in.is_available or has_obstacle,
-            attributes=check_in.attributes,
-            task_end_seconds=check_in.task_end_seconds,
-        )
+        return check_in if check_in.job_id == self.job_id else check_in.for_other_job(self.job_id)
 
     def has_open_paid_round(self, check_in: CheckIn) -> bool:
         """Return whether a client that reports a spent budget can still deliver a round without a cost.
@@ -79,12 +106,12 @@ class ReplyBuilder:
             and budget.last_charged_round > self.job.latest_version
         )
 
-    def has_round(self, job_id: str, round_number: int) -> bool:
-        return job_id == self.job_id and round_number in self._cohort_indices
+    def has_round(self, round_number: int) -> bool:
+        return round_number in self._cohort_indices
 
     def find_ticket(self, client_id: str, round_number: int) -> Ticket | None:
         """Return the terms of the client's assignment to an announced round, if it has one."""
-        if self._chain is None or client_id not in self._cohort_indices[round_number]:
+        if client_id not in self._cohort_indices[round_number]:
             return None
         job = self._chain.descriptor
         base_digest = self._chain.digests[job.get_base_version(round_number)]
@@ -92,7 +119,6 @@ class ReplyBuilder:
 
     def create_invitation(self, client_id: str, check_in: CheckIn, now: float) -> CheckInReply:
         announcement, chain = self.announcement, self._chain
-        assert chain is not None, "only a running job has invited clients"
         assignments = tuple(
             Assignment(
                 round=item.round,
@@ -114,7 +140,7 @@ class ReplyBuilder:
             is_invited=True,
             position=announcement.position,
             state_tag=self.state_tag,
-            job=self._describe_job(chain, check_in),
+            job=describe_job(chain, check_in, self.job.latest_version, is_finished=False),
             assignments=assignments,
             aggregators=self._aggregators,
             download_urls=announcement.download_urls,
@@ -123,40 +149,14 @@ class ReplyBuilder:
             stall_timeout_seconds=self.job.stall_timeout_seconds,
         )
 
-    def create_uninvited_reply(
-        self, check_in: CheckIn, retry_seconds: float, previous_chain: ManifestChain | None = None
-    ) -> CheckInReply:
-        """With `previous_chain`, the reply describes that ended job in place of the announced one."""
-        announcement, job, refused_digest = self.announcement, None, None
-        if previous_chain is not None:
-            job = self._describe_job(previous_chain, check_in)
-        elif self._chain is not None and self.job.state != "ended":
-            refused_digest = self._chain.descriptor_digest if check_in.refusal else None
-        elif self._chain is not None and check_in.is_invited:
-            job = self._describe_job(self._chain, check_in)
-        return CheckInReply(
-            is_invited=False,
-            position=announcement.position,
-            retry_after_seconds=round(retry_seconds, 3),
-            job=job,
+    def create_uninvited_reply(self, request: CheckIn, retry_seconds: float) -> CheckInReply:
+        """`request` describes this job. Its client may still have an update to deliver."""
+        is_deferred = self.has_open_paid_round(request)
+        is_refused = request.refusal is not None and not is_deferred and self.job.state != "ended"
+        return replace(
+            create_uninvited_reply(self.announcement, retry_seconds),
             aggregators=self._aggregators,
-            download_urls=announcement.download_urls if job else (),
-            refused_digest=refused_digest,
             stall_timeout_seconds=self.job.stall_timeout_seconds,
-        )
-
-    def _describe_job(self, chain: ManifestChain, check_in: CheckIn) -> JobAnnouncement:
-        is_previous_job = chain is not self._chain
-        version = chain.latest_version if is_previous_job else self.job.latest_version
-        first_version = check_in.manifest_version + 1
-        stop_version = min(version + 1, first_version + MAX_MANIFESTS_PER_REPLY)
-        return JobAnnouncement(
-            job_id=chain.descriptor.job_id,
-            descriptor_digest=chain.descriptor_digest,
-            latest_version=version,
-            latest_digest=chain.digests[version],
-            is_finished=is_previous_job or self.job.state == "ended",
-            manifests=tuple(
-                chain.get_manifest_bytes(item).decode() for item in range(first_version, stop_version)
-            ),
+            refused_digest=self._chain.descriptor_digest if is_refused else None,
+            is_refusal_deferred=is_deferred,
         )

@@ -1,6 +1,7 @@
 """The check-in endpoint, and the exchange of reports and announcements with the leader."""
 
 import asyncio
+import collections
 import random
 import time
 
@@ -8,10 +9,11 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet_sample import FleetSample
-from fedlap.aggregator.catalog import get_only_job
+from fedlap.aggregator.check_in.final_installs import FinalInstalls
 from fedlap.aggregator.check_in.format_gate import FormatGate
-from fedlap.aggregator.check_in.replies import ReplyBuilder
-from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
+from fedlap.aggregator.check_in.idle_clients import IdleClients
+from fedlap.aggregator.check_in.invitations import Invitations
+from fedlap.aggregator.check_in.replies import ReplyBuilder, create_uninvited_reply, describe_job
 from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.protocol.announcements import Announcement, ClientReport
@@ -23,7 +25,6 @@ from fedlap.protocol.device_messages import (
 )
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
-from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.signed_urls import create_cdn_access
@@ -31,15 +32,13 @@ from fedlap.transport.access import PACER_KEY
 from fedlap.transport.server import create_response, get_identity, read_body
 
 _MAX_CHECK_IN_SIZE_BYTES = 8192
-# Beyond this many undecided clients per batch, further ones are refused without asking the leader.
-_MAX_CANDIDATE_COUNT = 5000
 _DECISION_TIMEOUT_SECONDS = 0.75
 # Without an exchange for this many stall timeouts, this aggregator may be the one that is cut off.
 _LEADER_TIMEOUT_STALL_TIMEOUTS = 2
 _MIN_LEADER_TIMEOUT_SECONDS = 3.0
 _MAX_SITE_LEADER_TIMEOUT_SECONDS = 10.0
 _RETRY_AFTER_SECONDS = 0.25
-_PREVIOUS_JOB_RETRY_RANGE_SECONDS = (0.5, 2.0)
+_ENDED_JOB_RETRY_RANGE_SECONDS = (0.5, 2.0)
 # Bounds the time for which an announcement blocks the event loop, and with it the downloads.
 _RESUMPTIONS_PER_ITERATION = 256
 
@@ -49,58 +48,53 @@ class CheckInService:
         self._state = state
         self.fleet_sample = fleet_sample
         self._admission = RequestAdmission(state.load)
-        self._replies: ReplyBuilder | None = None
+        self.invitations = Invitations()
+        self._idle_clients = IdleClients()
+        self._final_installs = FinalInstalls()
         self._has_sites = False
-        self._idle_rate = 1.0
         self._exchanged_at = 0.0
         self._batch_count = 0
-        self._confirmation_count = 0
-        """The exchanges with the leader that made the current announcement."""
-        self._invited_ids: set[str] = set()
-        self._new_reports: dict[str, tuple[ClientReport, float]] = {}
-        self._latest_reports: dict[str, tuple[ClientReport, float]] = {}
-        """For the next leader: those of the invited clients."""
-        self._candidate_count = 0
-        # Clients without a contribution are preferred, so they must not queue behind the others.
-        self._schedules = {False: RetrySchedule(), True: RetrySchedule()}
-        self._announced, self._exchanged = ChangeSignal(), ChangeSignal()
+        self._exchanged = ChangeSignal()
+        self._announced: dict[str, ChangeSignal] = collections.defaultdict(ChangeSignal)
+        """By job id."""
         self._resumptions = asyncio.Semaphore(_RESUMPTIONS_PER_ITERATION)
         self.format_gate = FormatGate()
         self.routes = [web.post(CHECK_IN_PATH, self._handle_check_in)]
 
-    @property
-    def announcement(self) -> Announcement:
-        return self._require_replies().announcement
+    def get_replies(self, job_id: str) -> ReplyBuilder:
+        if job_id not in self.invitations.jobs:
+            raise UnavailableError(f"job {job_id} is not announced here", _RETRY_AFTER_SECONDS)
+        return self.invitations.jobs[job_id]
 
-    @property
-    def stall_timeout_seconds(self) -> float:
-        return self._require_replies().job.stall_timeout_seconds
+    def get_stall_timeout(self, job_id: str) -> float:
+        return self.get_replies(job_id).job.stall_timeout_seconds
 
-    @property
-    def last_deadline(self) -> float:
-        return self._require_replies().get_last_deadline()
-
-    def is_job_running(self) -> bool:
-        """Return whether a leader is in contact, and has announced a running job."""
-        return self._replies is not None and self._replies.job.state == "running" and self._has_leader()
+    def is_job_running(self, job_id: str) -> bool:
+        """Return whether a leader is in contact, and has announced the job as running."""
+        replies = self.invitations.jobs.get(job_id)
+        return replies is not None and replies.job.state == "running" and self._has_leader()
 
     async def authorise_upload(self, ticket_text: str, client_id: str) -> Ticket:
         """Return the terms of the named round. While it is open, only its announced cohort is admitted."""
-        ticket = Ticket.decode(ticket_text, client_id)
+        ticket, invitations = Ticket.decode(ticket_text, client_id), self.invitations
         # Cohorts grow. The next exchange may have begun before this request, but not the one after it.
-        confirmation_count = self._confirmation_count + 2
+        confirmation_count = invitations.confirmation_counts[ticket.job_id] + 2
+
+        def find_replies() -> ReplyBuilder | None:
+            replies = invitations.jobs.get(ticket.job_id)
+            return replies if replies is not None and replies.has_round(ticket.round) else None
 
         def is_decidable() -> bool:
-            if self._replies is not None and self._replies.has_round(ticket.job_id, ticket.round):
-                return self._replies.find_ticket(client_id, ticket.round) is not None
+            if replies := find_replies():
+                return replies.find_ticket(client_id, ticket.round) is not None
             return self._has_round_closed(ticket)
 
         # Another aggregator may have had the announcement first.
         await self._exchanged.wait_until(is_decidable, VIEW_WAIT_SECONDS)
-        if self._replies is not None and self._replies.has_round(ticket.job_id, ticket.round):
-            if assigned_ticket := self._replies.find_ticket(client_id, ticket.round):
+        if replies := find_replies():
+            if assigned_ticket := replies.find_ticket(client_id, ticket.round):
                 return assigned_ticket
-            if self._confirmation_count < confirmation_count:
+            if invitations.confirmation_counts[ticket.job_id] < confirmation_count:
                 message = f"this aggregator cannot confirm the cohort of round {ticket.round} with a leader"
                 raise UnavailableError(message, _RETRY_AFTER_SECONDS)
             raise ForbiddenError(f"client {client_id} is not in the cohort of round {ticket.round}")
@@ -109,208 +103,167 @@ class CheckInService:
         return ticket
 
     async def answer_check_in(self, client_id: str, token_id: str, request: CheckIn) -> CheckInReply:
-        if self._replies is None:
-            await self._announced.wait_for_change(_DECISION_TIMEOUT_SECONDS)
-        await self._wait_for_previous_job(request)
-        replies = self._require_replies()
-        if reply := self._create_previous_job_reply(replies, client_id, request):
+        await self._exchanged.wait_until(lambda: self.invitations.announcement, _DECISION_TIMEOUT_SECONDS)
+        self._require_announcement()
+        if reply := await self._create_ended_job_reply(client_id, request):
+            self._sample_client(self.invitations.jobs.get(request.job_id or ""), client_id, token_id, request)
             return reply
-        check_in = replies.normalise_check_in(request)
-        is_invited = client_id in self._invited_ids
-        has_leader = self._has_leader()
-        has_obstacle = check_in.refusal is not None or not check_in.has_examples
-        if is_invited or has_obstacle or check_in.is_available:
-            self._record_report(client_id, token_id, check_in, is_invited)
-        if not check_in.is_available:
-            self._invited_ids.discard(client_id)
-            self._latest_reports.pop(client_id, None)
-        elif is_invited:
-            hold_seconds = min(request.wait_seconds, replies.job.report_interval_seconds)
-            if not has_leader:
-                # Holding slows the clients' search through the servers, and a new leader ends it at once.
-                await self._hold_request(max(hold_seconds, replies.job.stall_timeout_seconds / 2))
-            elif (
-                request.state_tag == replies.state_tag
-                and check_in.manifest_version >= replies.job.latest_version
-            ):
-                await self._hold_while_led(hold_seconds)
-        elif replies.job.state == "running" and has_leader and client_id in self._new_reports:
+        is_reported = self._record_check_in(client_id, token_id, request)
+        if replies := self.invitations.find_job(client_id):
+            await self._hold_poll(replies, request)
+        elif is_reported and any(map(self.is_job_running, self.invitations.jobs)):
             # The next exchange takes the report, and the one after it brings the decision.
             batch_count = self._batch_count + 2
             await self._exchanged.wait_until(
                 lambda: self._batch_count >= batch_count, _DECISION_TIMEOUT_SECONDS
             )
-
-        await self._wait_for_previous_job(request)
-        replies, now = self._require_replies(), time.monotonic()
-        if reply := self._create_previous_job_reply(replies, client_id, request):
-            return reply
-        check_in = replies.normalise_check_in(request)
-        if client_id in self._invited_ids:
-            if not self._has_leader():
-                raise UnavailableError("this aggregator has no contact with a leader", _RETRY_AFTER_SECONDS)
-            return replies.create_invitation(client_id, check_in, now)
-        schedule = self._schedules[check_in.contributed_rounds > 0 or check_in.refusal is not None]
-        retry_seconds = schedule.assign_retry_seconds(self._idle_rate, now, client_id)
-        reply = replies.create_uninvited_reply(check_in, retry_seconds)
-        reply = replace(reply, is_refusal_deferred=replies.has_open_paid_round(request))
-        return replace(reply, has_leader=self._has_leader())
+        return await self._create_ended_job_reply(client_id, request) or self._create_reply(
+            client_id, request
+        )
 
     def exchange_reports(
         self, request: ExchangeRequest, received_at: float
     ) -> tuple[dict[str, list[ClientReport]], tuple[ClientReport, ...], int]:
         """Return the job_reports, first_contacts and idle_count of the ExchangeReply."""
-        if (announcement := request.announcement) is not None:
-            self._adopt_announcement(ReplyBuilder(announcement, self._get_chain(announcement), received_at))
-            self._has_sites = len({item.site for item in announcement.aggregators}) > 1
-        job_id = self._replies.job_id if self._replies else None
-        if self._replies is not None and job_id is not None and self._replies.job.state == "running":
-            self._invited_ids.update(request.invited_ids.get(job_id, ()))
-        reports, self._new_reports, self._candidate_count = self._new_reports, {}, 0
-        if request.is_takeover and self._replies and self._replies.announcement_id[0] < request.epoch:
-            inherited = self._latest_reports.items()
-            reports |= {
-                key: (replace(report, is_inherited=True), time_) for key, (report, time_) in inherited
+        chains = {item.job.job_id: item.chain for item in self._state.list_viewed_catalogs()}
+        for job_id in sorted(self.invitations.apply_request(request, chains, received_at)):
+            self._announced.pop(job_id, ChangeSignal()).notify()
+        if request.announcement is not None:
+            self._has_sites = len({item.site for item in request.announcement.aggregators}) > 1
+        self._idle_clients.set_demand(
+            {
+                job_id: (
+                    replies.descriptor.spec,
+                    request.check_in_demand.get(job_id, request.idle_check_ins_per_second),
+                )
+                for job_id, replies in self.invitations.jobs.items()
+                if replies.job.state == "running"
             }
-        self._idle_rate, self._exchanged_at = request.idle_check_ins_per_second, time.monotonic()
+        )
+        self._exchanged_at = now = time.monotonic()
         self._batch_count += 1
-        if self._replies is not None and self._replies.announcement_id[0] == request.epoch:
-            self._confirmation_count += 1
         self._exchanged.notify()
-        now, rate = self._exchanged_at, request.idle_check_ins_per_second
-        job_reports, first_contacts = dict[str, list[ClientReport]](), list[ClientReport]()
-        for report, reported_at in reports.values():
-            has_job = report.is_invited or report.check_in.job_id is not None
-            target = job_reports.setdefault(job_id, []) if job_id and has_job else first_contacts
-            target.append(replace(report, age_seconds=round(now - reported_at, 3)))
+        reports = self.invitations.pop_reports(request, now)
         return (
-            job_reports,
-            tuple(first_contacts),
-            sum(schedule.count_waiting_clients(rate, now) for schedule in self._schedules.values()),
+            {job_id: items for job_id, items in reports.items() if job_id is not None},
+            tuple(reports.get(None, ())),
+            self._idle_clients.count_waiting_clients(now),
         )
 
-    async def _wait_for_previous_job(self, request: CheckIn) -> None:
-        state, job_id = self._state, request.job_id
-        if not request.is_invited or job_id is None:
-            return
-        if self._needs_job_lookup(job_id):
-            state.ended_jobs.request_job(job_id)
-        if self._is_job_loading(job_id):
-            await state.changed.wait_until(lambda: not self._is_job_loading(job_id), VIEW_WAIT_SECONDS)
-
-    def _needs_job_lookup(self, job_id: str) -> bool:
-        """Return whether `job_id` has ended, and the leader's view does not provide its catalog."""
-        state = self._state
-        if not state.has_job_ended(job_id) or state.previous_job_loader.is_loading(job_id):
+    def _record_check_in(self, client_id: str, token_id: str, request: CheckIn) -> bool:
+        """Return whether the leader may answer the report with an invitation."""
+        invitations, now = self.invitations, time.monotonic()
+        invitation = invitations.find_job(client_id)
+        replies = invitation or invitations.jobs.get(request.job_id or "")
+        if not (invitation or request.is_available or request.is_job_declined):
             return False
-        return not any(
-            item and item.job.job_id == job_id for item in (state.catalog, state.get_ended_catalog())
+        report = self._sample_client(replies, client_id, token_id, request)
+        if replies is not None and replies.job.state == "ended":
+            replies, report = None, replace(report, check_in=request.for_other_job(None))
+        is_needed = (
+            invitation is not None
+            or self._idle_clients.take_report_token(request, now)
+            or self.fleet_sample.present.is_sampled(client_id)
         )
+        job_id = replies.job_id if replies else None
+        if not (
+            is_needed and invitations.add_report(job_id, replace(report, is_invited=bool(invitation)), now)
+        ):
+            return False
+        if report.check_in.is_available:
+            return True
+        invitations.release_client(client_id)
+        return request.is_job_declined and any(map(self.is_job_running, invitations.jobs.keys() - {job_id}))
 
-    def _is_job_loading(self, job_id: str) -> bool:
-        if self._needs_job_lookup(job_id):
-            return not self._state.ended_jobs.has_result(job_id)
-        return self._state.previous_job_loader.is_loading(job_id)
+    def _sample_client(
+        self, replies: ReplyBuilder | None, client_id: str, token_id: str, request: CheckIn
+    ) -> ClientReport:
+        """Return the report to the job of `replies`, after adding it to the fleet sample."""
+        check_in = replies.normalise_check_in(request) if replies else request.for_other_job(None)
+        report = ClientReport(client_id, replace(check_in, state_tag="", wait_seconds=0.0), token_id=token_id)
+        if replies is None:
+            self.fleet_sample.record_report(report, None, 0, time.monotonic())
+        else:
+            version, guarantee = replies.job.latest_version, replies.descriptor.guarantee
+            self.fleet_sample.record_report(report, replies.job_id, version, time.monotonic(), guarantee)
+        return report
 
-    def _create_previous_job_reply(
-        self, replies: ReplyBuilder, client_id: str, request: CheckIn
-    ) -> CheckInReply | None:
-        """A client that was invited to an earlier job installs its final version before it is invited."""
-        state, job_id = self._state, request.job_id
-        if not request.is_invited or job_id is None:
+    def _create_reply(self, client_id: str, request: CheckIn) -> CheckInReply:
+        now = time.monotonic()
+        if replies := self.invitations.find_job(client_id):
+            if not self._has_leader():
+                raise UnavailableError("this aggregator has no contact with a leader", _RETRY_AFTER_SECONDS)
+            return replies.create_invitation(client_id, replies.normalise_check_in(request), now)
+        retry_seconds = self._idle_clients.assign_retry_seconds(client_id, request, now)
+        if replies := self.invitations.jobs.get(request.job_id or ""):
+            reply = replies.create_uninvited_reply(request, retry_seconds)
+        else:
+            reply = create_uninvited_reply(self._require_announcement(), retry_seconds)
+        return replace(reply, has_leader=self._has_leader())
+
+    async def _create_ended_job_reply(self, client_id: str, request: CheckIn) -> CheckInReply | None:
+        """A client that was invited to an ended job installs its final version before it joins another."""
+        if not request.is_invited or request.job_id is None or not self._state.has_job_ended(request.job_id):
             return None
-        if self._is_job_loading(job_id):
-            raise UnavailableError(f"this aggregator is loading job {job_id}", _RETRY_AFTER_SECONDS)
-        catalog = state.get_ended_catalog()
-        if self._needs_job_lookup(job_id):
-            catalog = state.ended_jobs.get_catalog(job_id, client_id)
-        if (
-            catalog is None
-            or job_id != catalog.job.job_id
-            or job_id == replies.job_id
-            or request.manifest_version > catalog.chain.latest_version
+        if (catalog := await self._state.load_ended_catalog(request.job_id)) is None:
+            return None
+        chain, is_needed = catalog.chain, any(map(self.is_job_running, self.invitations.jobs))
+        if request.manifest_version > chain.latest_version or (
+            is_needed and not self._final_installs.record_request(client_id, request.job_id, time.monotonic())
         ):
             return None
-        retry_seconds = random.uniform(*_PREVIOUS_JOB_RETRY_RANGE_SECONDS)
-        reply = replies.create_uninvited_reply(request, retry_seconds, catalog.chain)
+        job = describe_job(chain, request, chain.latest_version, is_finished=True)
+        retry_seconds = random.uniform(*_ENDED_JOB_RETRY_RANGE_SECONDS)
+        reply = create_uninvited_reply(self._require_announcement(), retry_seconds, job)
+        if replies := self.invitations.jobs.get(request.job_id):
+            reply = replace(reply, stall_timeout_seconds=replies.job.stall_timeout_seconds)
         return replace(reply, has_leader=self._has_leader())
 
     def _has_round_closed(self, ticket: Ticket) -> bool:
-        catalog = self._state.catalog
-        if catalog is not None and catalog.job.job_id == ticket.job_id:
-            return catalog.has_outcome(ticket.round)
-        return self._state.has_job_ended(ticket.job_id)
+        catalog = self._state.get_catalog(ticket.job_id)
+        return self._state.has_job_ended(ticket.job_id) or bool(catalog and catalog.has_outcome(ticket.round))
 
-    def _record_report(self, client_id: str, token_id: str, check_in: CheckIn, is_invited: bool) -> None:
-        replies, report = self._require_replies(), ClientReport(client_id, check_in, token_id=token_id)
-        catalog = self._state.catalog
-        guarantee = catalog.job.guarantee if catalog and catalog.job.job_id == replies.job_id else None
-        self.fleet_sample.record_report(
-            report, replies.job_id, replies.job.latest_version, time.monotonic(), guarantee
-        )
-        if not is_invited and client_id not in self._new_reports:
-            if self._candidate_count >= _MAX_CANDIDATE_COUNT:
+    async def _hold_poll(self, replies: ReplyBuilder, request: CheckIn) -> None:
+        job, job_id = replies.job, replies.job_id
+        hold_seconds = min(request.wait_seconds, job.report_interval_seconds)
+        if not self._has_leader():
+            # Holding slows the clients' search through the servers, and a new leader ends it at once.
+            await self._wait_for_announcement(job_id, max(hold_seconds, job.stall_timeout_seconds / 2))
+            return
+        is_current = (request.job_id, request.state_tag) == (job_id, replies.state_tag)
+        if not is_current or request.manifest_version < job.latest_version:
+            return
+        end_time, deadline = time.monotonic() + hold_seconds, 0.0
+        while self.invitations.jobs.get(job_id) is replies and deadline < end_time:
+            # If a whole site is cut off, only the end of this request sends its clients to the others.
+            deadline = min(end_time, self._get_leader_deadline()) if self._has_sites else end_time
+            if deadline <= time.monotonic():
                 return
-            self._candidate_count += 1
-        check_in = replace(check_in, state_tag="", wait_seconds=0.0)
-        report, now = ClientReport(client_id, check_in, is_invited, token_id=token_id), time.monotonic()
-        self._new_reports[client_id] = report, now
-        if is_invited:
-            self._latest_reports[client_id] = report, now
+            await self._wait_for_announcement(job_id, deadline - time.monotonic())
 
-    async def _hold_request(self, timeout_seconds: float) -> None:
-        if timeout_seconds > 0 and await self._announced.wait_for_change(timeout_seconds):
+    async def _wait_for_announcement(self, job_id: str, timeout_seconds: float) -> None:
+        if timeout_seconds > 0 and await self._announced[job_id].wait_for_change(timeout_seconds):
             async with self._resumptions:
                 await asyncio.sleep(0)
-
-    def _get_chain(self, announcement: Announcement) -> ManifestChain | None:
-        """Require the view of the announced version, so that clients can download what they hear of."""
-        if (job := get_only_job(announcement.jobs)) is None:
-            return None
-        chain = self._state.catalog.chain if self._state.catalog else None
-        if (
-            chain is None
-            or chain.descriptor.job_id not in announcement.jobs
-            or chain.latest_version < job.latest_version
-        ):
-            raise UnavailableError(f"the view of version {job.latest_version} has not arrived")
-        return chain
-
-    def _adopt_announcement(self, replies: ReplyBuilder) -> None:
-        if self._replies is not None and replies.announcement_id == self._replies.announcement_id:
-            return
-        if self._replies is not None and self._replies.job_id != replies.job_id:
-            self._new_reports, self._latest_reports = {}, {}
-        self._replies, self._invited_ids = replies, replies.list_invited_ids()
-        self._latest_reports = {
-            key: entry for key, entry in self._latest_reports.items() if key in self._invited_ids
-        }
-        self._announced.notify()
 
     def _has_leader(self) -> bool:
         return time.monotonic() < self._get_leader_deadline()
 
     def _get_leader_deadline(self) -> float:
-        timeout_seconds = _LEADER_TIMEOUT_STALL_TIMEOUTS * self.stall_timeout_seconds
+        announcement = self._require_announcement()
+        failure_seconds = next(
+            (item.stall_timeout_seconds for item in announcement.jobs.values() if not item.number),
+            announcement.failure_timeout_seconds,
+        )
+        timeout_seconds = _LEADER_TIMEOUT_STALL_TIMEOUTS * failure_seconds
         if self._has_sites:
-            timeout_seconds = min(self.stall_timeout_seconds, _MAX_SITE_LEADER_TIMEOUT_SECONDS)
+            timeout_seconds = min(failure_seconds, _MAX_SITE_LEADER_TIMEOUT_SECONDS)
         return self._exchanged_at + max(timeout_seconds, _MIN_LEADER_TIMEOUT_SECONDS)
 
-    async def _hold_while_led(self, seconds: float) -> None:
-        """If a whole site is cut off, only the end of this request sends its clients to the others."""
-        replies, end_time = self._replies, time.monotonic() + seconds
-        while self._replies is replies:
-            deadline = min(end_time, self._get_leader_deadline()) if self._has_sites else end_time
-            if deadline <= time.monotonic():
-                return
-            await self._hold_request(deadline - time.monotonic())
-            if deadline == end_time:
-                return
-
-    def _require_replies(self) -> ReplyBuilder:
-        if self._replies is None:
+    def _require_announcement(self) -> Announcement:
+        if self.invitations.announcement is None:
             raise UnavailableError("this aggregator has no announcement yet", _RETRY_AFTER_SECONDS)
-        return self._replies
+        return self.invitations.announcement
 
     async def _handle_check_in(self, request: web.Request) -> web.Response:
         identity, authorised_unix_seconds = get_identity(request), time.time()

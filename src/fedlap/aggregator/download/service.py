@@ -1,5 +1,6 @@
-"""The download endpoints. Devices get only what the current or the just ended job's catalog lists."""
+"""The download endpoints. Devices get only what a job's catalog lists."""
 
+import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Callable
@@ -43,24 +44,28 @@ class DownloadService:
 
     async def prefetch_continuously(self) -> None:
         """Fetch what the whole cohort is about to ask for as soon as a version is announced."""
-        prefetched_digest = None
-        while True:
-            catalog = self._state.catalog
-            if catalog is None or catalog.chain.head_digest == prefetched_digest:
+        head_digests: set[str] = set()
+        async with asyncio.TaskGroup() as task_group:
+            while True:
+                catalogs = {item.chain.head_digest: item for item in self._state.list_viewed_catalogs()}
+                for digest, catalog in catalogs.items():
+                    if digest not in head_digests:
+                        task_group.create_task(self._prefetch_version(catalog))
+                head_digests = set(catalogs)
                 await self._state.changed.wait_for_change()
-                continue
-            prefetched_digest = catalog.chain.head_digest
-            manifest = catalog.chain.manifests[-1]
-            if manifest.change is None:
-                continue
-            if catalog.job.spec.download == "raw":
-                revision = catalog.revisions[manifest.blocks[manifest.change.block]]
-                entry = self._builder.open_raw(catalog, revision, client_id="")
-            else:
-                entry = self._builder.open_blob(manifest.change.patch)
-            with contextlib.suppress(FedlapError):
-                async with entry:
-                    pass
+
+    async def _prefetch_version(self, catalog: JobCatalog) -> None:
+        manifest = catalog.chain.manifests[-1]
+        if manifest.change is None:
+            return
+        if catalog.job.spec.download == "raw":
+            revision = catalog.revisions[manifest.blocks[manifest.change.block]]
+            entry = self._builder.open_raw(catalog, revision, client_id=f"prefetch/{catalog.job.job_id}")
+        else:
+            entry = self._builder.open_blob(manifest.change.patch)
+        with contextlib.suppress(FedlapError):
+            async with entry:
+                pass
 
     @contextlib.asynccontextmanager
     async def _admit_request(self, request: web.Request) -> AsyncIterator[str]:
@@ -79,9 +84,8 @@ class DownloadService:
     async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]
         async with self._admit_request(request):
-            catalog = await self._find_catalog(lambda item: digest in item.blob_sizes)
-            if digest not in catalog.blob_sizes:
-                raise NotFoundError(f"job {catalog.job.job_id} has no downloadable blob {digest[:64]}")
+            if (catalog := await self._find_catalog(lambda item: digest in item.blob_sizes)) is None:
+                raise NotFoundError(f"there is no downloadable blob {digest[:64]}")
             version = catalog.patch_versions.get(digest)
             if version is not None:
                 await reach_step("download.requested", version)
@@ -94,8 +98,8 @@ class DownloadService:
         digests = {digest} if source_name == "raw" or source_name in _STRIPE_COUNTS else {digest, source_name}
         async with self._admit_request(request) as client_id:
             catalog = await self._find_catalog(lambda item: digests <= item.revisions.keys())
-            if not digests <= catalog.revisions.keys():
-                raise NotFoundError(f"job {catalog.job.job_id} has no revision {request.path[:200]}")
+            if catalog is None:
+                raise NotFoundError(f"there is no revision {request.path[:200]}")
             target, source = catalog.revisions[digest], catalog.revisions.get(source_name)
             if source_name == "raw":
                 await reach_step("download.requested", target.version)
@@ -112,25 +116,17 @@ class DownloadService:
             entry = self._builder.open_patch(catalog, source, target, client_id)
             return await self._send_entry(request, entry, "jump")
 
-    async def _find_catalog(self, has_file: Callable[[JobCatalog], bool]) -> JobCatalog:
-        """Return the catalog that has the file, or else the current one."""
-
+    async def _find_catalog(self, has_file: Callable[[JobCatalog], bool]) -> JobCatalog | None:
         def find_match() -> JobCatalog | None:
-            state = self._state
-            catalogs = (state.catalog, state.get_ended_catalog(), *state.ended_jobs.catalogs.values())
-            return next((item for item in catalogs if item and has_file(item)), None)
+            return next(filter(has_file, self._state.list_catalogs()), None)
 
         await self._state.changed.wait_until(find_match, VIEW_WAIT_SECONDS)
         if catalog := find_match():
-            if self._state.ended_jobs.catalogs.get(catalog.job.job_id) is catalog:
-                # The lookup removes the catalog if the job has expired.
-                self._state.ended_jobs.request_job(catalog.job.job_id)
-            return catalog
-        if self._state.view is None:
+            # The lookup removes the catalog if the job has expired.
+            self._state.request_lookup(catalog.job.job_id)
+        elif self._state.view is None:
             raise UnavailableError("this aggregator has no view yet", 1.0)
-        if self._state.catalog is None:
-            raise NotFoundError("no job has started")
-        return self._state.catalog
+        return catalog
 
     async def _send_entry(self, request: web.Request, entry: Entry, kind: str) -> web.StreamResponse:
         self._metrics.downloads.labels(kind).inc()

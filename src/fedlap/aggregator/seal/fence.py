@@ -1,4 +1,4 @@
-"""The aggregator's side of a seal, as a state machine without I/O.
+"""The aggregator's side of one job's seal, as a state machine without I/O.
 
     idle --freeze--> frozen --select--> selected
       ^                 |                  |
@@ -24,8 +24,8 @@ class SealFence:
         self._candidates: frozenset[str] = frozenset()
         self._selection: frozenset[str] | None = None
 
-    def is_frozen(self, job_id: str, round_number: int) -> bool:
-        return self._label is not None and (self._label.job_id, self._label.round) == (job_id, round_number)
+    def is_frozen(self, round_number: int) -> bool:
+        return self._label is not None and self._label.round == round_number
 
     def freeze_round(self, label: SealLabel, client_ids: Collection[str]) -> frozenset[str]:
         """Start the seal of `label` and return its candidates. A repeat returns the first answer."""
@@ -64,14 +64,13 @@ class SealFence:
         """End the current seal, whose candidates may no longer be held."""
         self._reset_seal(*self._highest)
 
-    def observe_view(self, epoch: int, job_id: str | None, open_rounds: Collection[int]) -> None:
-        """End a seal of a lower epoch or of a round that is no longer open."""
+    def observe_epoch(self, epoch: int) -> None:
         if epoch > self._highest[0]:
             self._reset_seal(epoch, -1)
-        elif self._label is not None and not (
-            self._label.job_id == job_id and self._label.round in open_rounds
-        ):
-            self._reset_seal(*self._highest)
+
+    def observe_rounds(self, open_rounds: Collection[int]) -> None:
+        if self._label is not None and self._label.round not in open_rounds:
+            self.abort_seal()
 
     def _reset_seal(self, epoch: int, attempt: int) -> None:
         self._highest = (epoch, attempt)

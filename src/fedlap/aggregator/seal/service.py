@@ -8,6 +8,7 @@ import asyncio
 import dataclasses
 import secrets
 import time
+import weakref
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from fedlap.aggregation.partial_sums import add_encoded_sums, encode_sums, gener
 from fedlap.aggregation.scheme import Sums
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.seal.tree import choose_children
+from fedlap.aggregator.session import JobSession
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.protocol import seal_messages as api
@@ -63,7 +65,7 @@ class SealService:
         self._verifier = node.verifier
         self._state = state
         self._metrics = metrics
-        self._part: _Part | None = None
+        self._parts: weakref.WeakKeyDictionary[OpenRound, _Part] = weakref.WeakKeyDictionary()
         self.routes = [
             web.post(api.FREEZE_PATH, self._handle_freeze),
             web.post(api.SELECT_PATH, self._handle_select),
@@ -86,7 +88,7 @@ class SealService:
             raise UnavailableError(f"round {label.round} of job {label.job_id} is not in the view")
         open_round = self._get_round(self._require_lineage(label))
         await open_round.wait_for_verdicts(list(open_round.unchecked), _VERDICT_WAIT_SECONDS)
-        candidates = state.fence.freeze_round(label, self._get_round(label).contributions)
+        candidates = self._get_session(label).fence.freeze_round(label, self._get_round(label).contributions)
         open_round.frozen_at = time.monotonic()
         # The freeze may have replaced the seal of another round.
         state.changed.notify()
@@ -99,27 +101,29 @@ class SealService:
 
     async def _handle_select(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.SelectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
-        client_ids = self._state.fence.select_updates(message.label, message.client_ids)
+        client_ids = self._get_session(message.label).fence.select_updates(message.label, message.client_ids)
         open_round = self._get_round(message.label)
         open_round.selection_size = message.selection_size
-        if self._part is None or self._part.request.label != message.label:
+        if open_round not in self._parts or self._parts[open_round].request.label != message.label:
             is_exposed = open_round.job.masking is None and len(message.source_urls) > 1
             is_padded = is_exposed and 0 < len(client_ids) < MIN_UNPADDED_UPDATES
-            self._part = _Part(
+            self._parts[open_round] = _Part(
                 message, client_ids, secrets.token_bytes(SEED_SIZE_BYTES) if is_padded else None
             )
-        return create_response(api.SelectReply(self._part.pad_seed))
+        return create_response(api.SelectReply(self._parts[open_round].pad_seed))
 
     async def _handle_unfreeze(self, request: web.Request) -> web.Response:
-        self._state.fence.unfreeze_round(self._require_lineage(await read_message(request, api.SealLabel)))
+        label = self._require_lineage(await read_message(request, api.SealLabel))
+        self._get_session(label).fence.unfreeze_round(label)
         self._state.changed.notify()
         return create_response()
 
     async def _handle_redirect(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RedirectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
-        self._state.fence.unfreeze_round(self._require_lineage(message.label))
+        session = self._get_session(self._require_lineage(message.label))
+        session.fence.unfreeze_round(message.label)
         (open_round := self._get_round(message.label)).redirect_clients(message.redirection)
-        if not message.redirection.client_ids and self._state.storage_problem:
+        if not message.redirection.client_ids and session.storage_problem:
             # The other aggregators send their clients to this one.
             open_round.request_merge(open_round.contributions)
         self._state.changed.notify()
@@ -210,7 +214,7 @@ class SealService:
         return {node_id: url for node_id, url in part.request.source_urls.items() if node_id != self._node_id}
 
     def _get_part(self, message: api.RangeRequest) -> _Part:
-        self._state.fence.get_selection(message.label)
+        self._get_session(message.label).fence.get_selection(message.label)
         sum_count = self._get_round(message.label).sum_count
         if not message.start < message.stop <= min(sum_count, message.start + api.MAX_RANGE_SUM_COUNT):
             raise InvalidInputError(
@@ -218,13 +222,17 @@ class SealService:
                 f"of the {sum_count} sums"
             )
         self._get_round(message.label).frozen_at = time.monotonic()  # A seal that advances keeps its updates.
-        assert self._part is not None
-        return self._part
+        return self._parts[self._get_round(message.label)]
 
     def _require_lineage(self, label: api.SealLabel) -> api.SealLabel:
         if label.lineage_id != self._state.lineage_id:
             raise FencedError(f"lineage {label.lineage_id} is not {self._state.lineage_id}, the current one")
         return label
+
+    def _get_session(self, label: api.SealLabel) -> JobSession:
+        if label.job_id not in self._state.sessions:
+            raise FencedError(f"job {label.job_id} is not in the view")
+        return self._state.sessions[label.job_id]
 
     def _get_round(self, label: api.SealLabel) -> OpenRound:
         if (open_round := self._state.get_round(label.job_id, label.round)) is None:

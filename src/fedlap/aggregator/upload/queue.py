@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from fedlap.aggregator.load import LoadMeter
@@ -20,8 +20,8 @@ _PLATEAU_FACTOR = 1.2
 # A client without an open request keeps its slot, or its position in the queue, for this long.
 _LEASE_SECONDS = 4.0
 
-UploadKey = tuple[int, str]
-"""The round and the client id."""
+UploadKey = tuple[str, int, str]
+"""The job id, the round and the client id."""
 
 
 @dataclasses.dataclass
@@ -32,22 +32,24 @@ class QueueEntry:
 
 
 class UploadQueue:
-    """The oldest round goes first, and within a round, which has one deadline, the earliest request."""
+    """A slot goes to the job with the fewest, to its oldest round, and there to the earliest request."""
 
     def __init__(self, load: LoadMeter) -> None:
         self._load = load
         self._slot_count = _MIN_SLOT_COUNT
         self._admitted: dict[UploadKey, QueueEntry] = {}
-        self._waiting: defaultdict[int, dict[str, QueueEntry]] = defaultdict(dict)
-        """By round and client id. No round is empty."""
+        self._admitted_counts: Counter[str] = Counter()
+        """By job id."""
+        self._waiting: defaultdict[tuple[str, int], dict[str, QueueEntry]] = defaultdict(dict)
+        """By (job id, round) and client id. No round is empty."""
         self._window_start = (time.monotonic(), load.received_bytes)
         self._rate_before_growth: float | None = None
 
-    def count_waiting(self, round_number: int) -> int:
-        return len(self._waiting.get(round_number, ()))
+    def count_waiting(self, job_id: str, round_number: int) -> int:
+        return len(self._waiting.get((job_id, round_number), ()))
 
-    def is_admitted(self, round_number: int, client_id: str) -> bool:
-        return (round_number, client_id) in self._admitted
+    def is_admitted(self, key: UploadKey) -> bool:
+        return key in self._admitted
 
     @contextlib.contextmanager
     def track_request(self, key: UploadKey, has_started: bool) -> Iterator[QueueEntry]:
@@ -56,7 +58,7 @@ class UploadQueue:
         if has_started or entry.admitted.is_set():
             self._admit_entry(key, entry)
         else:
-            self._waiting[key[0]][key[1]] = entry
+            self._waiting[key[:2]][key[2]] = entry
         if entry.expiry is not None:
             entry.expiry.cancel()
         entry.request_count += 1
@@ -69,31 +71,33 @@ class UploadQueue:
                 entry.expiry = asyncio.get_running_loop().call_later(_LEASE_SECONDS, self.remove_upload, key)
 
     def remove_upload(self, key: UploadKey) -> None:
+        self._admitted_counts[key[0]] -= key in self._admitted
         if entry := self._admitted.pop(key, None) or self._pop_waiting(key):
             if entry.expiry is not None:
                 entry.expiry.cancel()
             self._fill_slots()
 
     def _find_entry(self, key: UploadKey) -> QueueEntry | None:
-        return self._admitted.get(key) or self._waiting.get(key[0], {}).get(key[1])
+        return self._admitted.get(key) or self._waiting.get(key[:2], {}).get(key[2])
 
     def _pop_waiting(self, key: UploadKey) -> QueueEntry | None:
-        entry = self._waiting[key[0]].pop(key[1], None)
-        if not self._waiting[key[0]]:
-            del self._waiting[key[0]]
+        entry = self._waiting[key[:2]].pop(key[2], None)
+        if not self._waiting[key[:2]]:
+            del self._waiting[key[:2]]
         return entry
 
     def _admit_entry(self, key: UploadKey, entry: QueueEntry) -> None:
         self._pop_waiting(key)
+        self._admitted_counts[key[0]] += key not in self._admitted
         self._admitted[key] = entry
         entry.admitted.set()
 
     def _fill_slots(self) -> None:
         self._adjust_slot_count()
         while self._waiting and len(self._admitted) < self._slot_count:
-            round_number = min(self._waiting)
-            client_id, entry = next(iter(self._waiting[round_number].items()))
-            self._admit_entry((round_number, client_id), entry)
+            round_key = min(self._waiting, key=lambda item: (self._admitted_counts[item[0]], item))
+            client_id, entry = next(iter(self._waiting[round_key].items()))
+            self._admit_entry((*round_key, client_id), entry)
 
     def _adjust_slot_count(self) -> None:
         """Slow links need more slots, so add slots while uploads wait and that raises the throughput."""

@@ -17,7 +17,8 @@ from fedlap.aggregation.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import Segment, UploadSet, create_segments, plan_fold
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue
-from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, MergedUploadError, Spool, SpooledUpload
+from fedlap.aggregator.upload.quota import SpoolQuota
+from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, MergedUploadError, SpooledUpload
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import CheckResult, RoundReference
@@ -47,7 +48,7 @@ class OpenRound:
     """Holds at most one upload per client. Used from the event loop only."""
 
     def __init__(
-        self, chain: ManifestChain, number: int, spool: Spool, executor: Executor, sample_key: bytes
+        self, chain: ManifestChain, number: int, quota: SpoolQuota, executor: Executor, sample_key: bytes
     ) -> None:
         self.job = chain.descriptor
         self.number = number
@@ -89,7 +90,7 @@ class OpenRound:
         self._has_unfolded_bytes = False
         self._merging_ids: set[str] = set()
         self._verdicts_recorded = ChangeSignal()
-        self._spool = spool
+        self._quota = quota
         self._executor = executor
         self._sample_key = sample_key
         self._segments = create_segments(self.sum_count, self._scheme)
@@ -131,9 +132,9 @@ class OpenRound:
         if sum(upload.client_id == client_id for upload in self._discarded) > 1:
             raise UnavailableError("this client's earlier uploads are being deleted", RETRY_AFTER_SECONDS)
         require_capacity()
-        self._spool.reserve_bytes(size_bytes)
+        self._quota.reserve_bytes(size_bytes)
         sampler = None if self.job.masking is None else RangeSampler(self._sample_key)
-        upload = SpooledUpload(self._spool, client_id, digest, size_bytes, validator, sampler)
+        upload = SpooledUpload(self._quota.spool, client_id, digest, size_bytes, validator, sampler)
         self.uploads[client_id] = upload
         return upload
 
@@ -251,7 +252,7 @@ class OpenRound:
         is_folded = all(uploads <= segment.uploads for segment in self._segments)
         if is_folded and not any(upload.is_discarded for upload in uploads):
             logger.info("the spool is full, so %d updates of round %d are merged", len(uploads), self.number)
-            self._spool.reserved_bytes -= sum(upload.reserved_bytes for upload in uploads)
+            self._quota.release_bytes(sum(upload.reserved_bytes for upload in uploads))
             for upload in uploads:
                 upload.is_merged = True
                 self.merged_ids.add(upload.client_id)
@@ -275,7 +276,7 @@ class OpenRound:
             self._discard_upload(upload)
         if any(upload.contribution is not None for upload in uploads):
             self._verdicts_recorded.notify()
-            self._spool.report_lost_updates()
+            self._quota.spool.report_lost_updates()
 
     def drop_duplicates(self, client_ids: Iterable[str]) -> None:
         """Free the space of the complete updates of `client_ids`, which another aggregator also holds."""
@@ -295,7 +296,7 @@ class OpenRound:
             self.drop_uploads(uploads)
         elif uploads:
             # Only a new incarnation makes a client ask about an update that was received.
-            self._spool.report_lost_updates()
+            self._quota.spool.report_lost_updates()
 
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""
@@ -320,7 +321,7 @@ class OpenRound:
                 self.redirections[upload.client_id] = "this aggregator's spool had no space for the upload"
             else:
                 self.redirections[upload.client_id] = "this aggregator's disk damaged the upload"
-                self._spool.record_damage()
+                self._quota.spool.record_damage()
         self.drop_uploads(damaged)
 
     def _discard_upload(self, upload: SpooledUpload) -> None:
@@ -335,7 +336,7 @@ class OpenRound:
             for client_id, upload in self.uploads.items()
             if upload.contribution is None
             and client_id not in self.transfers
-            and not queue.is_admitted(self.number, client_id)
+            and not queue.is_admitted((self.job.job_id, self.number, client_id))
         ]
         if interrupted:
             self._discard_upload(min(interrupted, key=lambda upload: upload.received_bytes))
@@ -345,7 +346,7 @@ class OpenRound:
             for upload in uploads:
                 upload.close()
 
-        self._spool.reserved_bytes -= sum(upload.reserved_bytes for upload in uploads)
+        self._quota.release_bytes(sum(upload.reserved_bytes for upload in uploads))
         if uploads:
             # Freeing a file's page cache takes milliseconds.
             asyncio.get_running_loop().run_in_executor(None, close_uploads)

@@ -66,7 +66,7 @@ class UploadService:
             reply = await self._process_upload(request, ticket, request.match_info["digest"])
         self._metrics.upload_replies.labels(reply.status).inc()
         if reply.status in ("stale", "round_closed", "invalid"):
-            self._count_refusal(reply.reason or reply.status)
+            self._count_refusal(ticket.job_id, reply.reason or reply.status)
         response = create_response(reply)
         response.headers["Cache-Control"] = "no-store"
         response.headers.update(self._admission.create_grant_header())
@@ -77,18 +77,21 @@ class UploadService:
         await state.changed.wait_until(
             lambda: self._find_catalog(ticket) or state.has_job_ended(ticket.job_id), VIEW_WAIT_SECONDS
         )
+        if state.has_job_ended(ticket.job_id):
+            await state.load_ended_catalog(ticket.job_id)
         if (catalog := self._find_catalog(ticket)) is None:
             raise self._create_unknown_outcome_error(ticket)
         was_stale = catalog.is_stale(ticket.round)
         open_round = state.get_round(ticket.job_id, ticket.round)
         if open_round is not None and ticket.round > catalog.chain.latest_version:
+            fence = state.sessions[ticket.job_id].fence
             try:
                 reply = await self._admit_upload(request, open_round, ticket, digest)
             except InvalidUpdateError as error:
                 reply = UploadReply("invalid", state.incarnation, reason=error.reason, message=str(error))
             # A seal may commit without this update, so "received" waits for its outcome.
             if reply.status == "received" and not await state.changed.wait_until(
-                lambda: not state.fence.is_frozen(ticket.job_id, ticket.round), MAX_WAIT_SECONDS
+                lambda: not fence.is_frozen(ticket.round), MAX_WAIT_SECONDS
             ):
                 raise UnavailableError(f"round {ticket.round} is being sealed", RETRY_AFTER_SECONDS)
             if state.get_round(ticket.job_id, ticket.round) is open_round:
@@ -97,15 +100,12 @@ class UploadService:
 
     def _find_catalog(self, ticket: Ticket) -> JobCatalog | None:
         """Return the ticket's job if its round is open, or if the outcome of that round is known."""
-        ended_catalog = self._state.ended_jobs.catalogs.get(ticket.job_id)
-        for catalog in (self._state.catalog, ended_catalog, self._state.previous_catalog):
-            if catalog is not None and catalog.job.job_id == ticket.job_id:
-                is_open = self._state.get_round(ticket.job_id, ticket.round) is not None
-                return catalog if is_open or catalog.has_outcome(ticket.round) else None
-        return None
+        catalog = self._state.get_catalog(ticket.job_id)
+        is_open = self._state.get_round(ticket.job_id, ticket.round) is not None
+        return catalog if catalog and (is_open or catalog.has_outcome(ticket.round)) else None
 
     def _create_unknown_outcome_error(self, ticket: Ticket) -> FedlapError:
-        """An aggregator that missed the last view of a job cannot tell whether an update counted."""
+        """Whether an update counted is unknown once its job has expired."""
         if self._state.has_job_ended(ticket.job_id):
             return ForbiddenError(f"the ticket's job {ticket.job_id} has ended")
         return UnavailableError(f"round {ticket.round} is not open here yet", RETRY_AFTER_SECONDS)
@@ -127,11 +127,13 @@ class UploadService:
         """Ingest the upload once it has a slot. A queued GET is held for half of the client's timeout."""
         if open_round.max_update_size_bytes <= MAX_UNQUEUED_UPLOAD_BYTES:
             return await self._ingest_upload(request, open_round, ticket, digest)
-        state, key, keeps_entry = self._state, (ticket.round, ticket.client_id), False
+        state, key, keeps_entry = self._state, (ticket.job_id, ticket.round, ticket.client_id), False
         with state.upload_queue.track_request(key, ticket.client_id in open_round.uploads) as entry:
             if request.method == "GET" and not entry.admitted.is_set():
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(entry.admitted.wait(), self._check_ins.stall_timeout_seconds / 2)
+                    await asyncio.wait_for(
+                        entry.admitted.wait(), self._check_ins.get_stall_timeout(ticket.job_id) / 2
+                    )
             is_open = state.get_round(ticket.job_id, ticket.round) is open_round
             reply = UploadReply("partial", state.incarnation, retry_after_seconds=_QUEUE_RETRY_AFTER_SECONDS)
             try:
@@ -170,7 +172,9 @@ class UploadService:
             await open_round.wait_for_verdicts([upload], _VERDICT_WAIT_SECONDS)
             if upload.error is None and not upload.is_discarded:
                 message = None if upload.digest == digest else "an earlier update of this client is held"
-                retry_seconds = self._check_ins.stall_timeout_seconds / 2 * (upload in open_round.unchecked)
+                retry_seconds = (
+                    self._check_ins.get_stall_timeout(ticket.job_id) / 2 * (upload in open_round.unchecked)
+                )
                 return UploadReply(
                     "received", incarnation, message=message, retry_after_seconds=retry_seconds
                 )
@@ -184,22 +188,21 @@ class UploadService:
 
     def _should_defer(self, open_round: OpenRound) -> bool:
         """Under overload the oldest round goes first, because no later one can be committed before it."""
-        oldest_round = self._state.rounds.get(open_round.number - 1)
+        oldest_round = self._state.get_round(open_round.job.job_id, open_round.number - 1)
         client_count = len(oldest_round.transfers) if oldest_round else 0
         return client_count > 0 and self._state.load.is_overloaded(client_count)
 
     def _start_upload(
         self, open_round: OpenRound, ticket: Ticket, digest: str, size_bytes: int
     ) -> SpooledUpload:
-        if self._state.is_stopping and open_round.number > self._state.find_last_held_round():
+        session, replies = self._state.sessions[ticket.job_id], self._check_ins.get_replies(ticket.job_id)
+        if self._state.is_stopping and open_round.number > session.find_last_held_round():
             raise UnavailableError("this aggregator is stopping", RETRY_AFTER_SECONDS)
-        check_capacity = functools.partial(
-            require_capacity, self._state, self._check_ins.announcement, open_round, size_bytes
-        )
+        check_capacity = functools.partial(require_capacity, self._state, replies, open_round, size_bytes)
         try:
             return open_round.start_upload(ticket.client_id, digest, size_bytes, check_capacity)
         except UnavailableError:
-            self._count_refusal("overloaded")
+            self._count_refusal(open_round.job.job_id, "overloaded")
             raise
 
     async def _receive_payload(
@@ -227,20 +230,22 @@ class UploadService:
             open_round.redirections.pop(upload.client_id, None)
             logger.warning("spool write failed", extra={"error": str(upload.error)})
             self._state.spool.write_failure = str(upload.error.strerror), time.monotonic()
-            self._count_refusal("overloaded")
+            self._count_refusal(open_round.job.job_id, "overloaded")
             raise UnavailableError(f"the spool failed: {upload.error.strerror}", RETRY_AFTER_SECONDS)
         if upload.error is not None:
             raise upload.error
         if upload.contribution is not None:
             self._state.spool.write_failure = None
             # The range check needs no slot.
-            self._state.upload_queue.remove_upload((open_round.number, upload.client_id))
+            self._state.upload_queue.remove_upload(
+                (open_round.job.job_id, open_round.number, upload.client_id)
+            )
             await reach_step("upload.validated", open_round.number)
 
-    def _count_refusal(self, reason: str) -> None:
+    def _count_refusal(self, job_id: str, reason: str) -> None:
         self._metrics.upload_refusals.labels(reason).inc()
-        if self._state.rounds:
-            self._state.rounds[min(self._state.rounds)].refusal_counts[reason] += 1
+        if (session := self._state.sessions.get(job_id)) and session.rounds:
+            session.get_oldest_round().refusal_counts[reason] += 1
 
 
 def _parse_extent(request: web.Request) -> tuple[int, range]:

@@ -36,7 +36,7 @@ _DAMAGE_WINDOW_SECONDS = 600.0
 
 
 class Spool:
-    """The budget of spooled bytes. An upload reserves its whole size, so an admitted one can finish.
+    """The files of all jobs' uploads, and the limit of their bytes.
 
     The methods that handle files block and are thread-safe.
     """
@@ -46,8 +46,7 @@ class Spool:
     ) -> None:
         self.limit_bytes = limit_bytes
         self.reserved_bytes = 0
-        self.peak_bytes = 0
-        """The highest reserved_bytes of this job."""
+        """The sum over all quotas."""
         self.allocated_bytes = 0
         """The size of the files that exist."""
         self.corrupt_count = 0
@@ -75,10 +74,6 @@ class Spool:
 
     def has_capacity(self, size_bytes: int) -> bool:
         return self.reserved_bytes + size_bytes <= self.limit_bytes
-
-    def reserve_bytes(self, size_bytes: int) -> None:
-        self.reserved_bytes += size_bytes
-        self.peak_bytes = max(self.peak_bytes, self.reserved_bytes)
 
     def create_file(self, size_bytes: int) -> BinaryIO:
         with contextlib.ExitStack() as stack:

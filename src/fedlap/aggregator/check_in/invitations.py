@@ -1,0 +1,118 @@
+"""The announced jobs, the job to which each client is invited, and the reports for the leader. No I/O."""
+
+import collections
+from collections.abc import Container, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from fedlap.aggregator.check_in.replies import ReplyBuilder
+from fedlap.protocol.announcements import Announcement, ClientReport
+from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.node_messages import ExchangeRequest
+
+# Beyond this many undecided clients per batch, further ones are refused without asking the leader.
+_MAX_CANDIDATE_COUNT = 5000
+
+
+class _Entry(NamedTuple):
+    job_id: str | None
+    report: ClientReport
+    reported_at: float
+
+
+class Invitations:
+    def __init__(self) -> None:
+        self.announcement: Announcement | None = None
+        """The latest one."""
+        self.jobs: dict[str, ReplyBuilder] = {}
+        self.confirmation_counts: collections.Counter[str] = collections.Counter()
+        """By job, the exchanges with the leader that made its current entry."""
+        self.unadopted_job_ids: frozenset[str] = frozenset()
+        self._job_ids: dict[str, str] = {}
+        """By invited client."""
+        self._new_reports: dict[str, _Entry] = {}
+        self._latest_reports: dict[str, _Entry] = {}
+        """For the next leader: those of the invited clients."""
+        self._candidate_count = 0
+
+    def find_job(self, client_id: str) -> ReplyBuilder | None:
+        return self.jobs[self._job_ids[client_id]] if client_id in self._job_ids else None
+
+    def release_client(self, client_id: str) -> None:
+        self._job_ids.pop(client_id, None)
+        self._latest_reports.pop(client_id, None)
+
+    def add_report(self, job_id: str | None, report: ClientReport, now: float) -> bool:
+        """Return False if the batch is full."""
+        if not report.is_invited and report.client_id not in self._new_reports:
+            if self._candidate_count >= _MAX_CANDIDATE_COUNT:
+                return False
+            self._candidate_count += 1
+        entry = self._new_reports[report.client_id] = _Entry(job_id, report, now)
+        if report.is_invited:
+            self._latest_reports[report.client_id] = entry
+        return True
+
+    def apply_request(
+        self, request: ExchangeRequest, chains: Mapping[str, ManifestChain], received_at: float
+    ) -> set[str]:
+        """Return the jobs whose entry has changed. `chains` are the loaded jobs of the view."""
+        changed_ids = self.jobs.keys() - chains.keys()
+        for job_id in changed_ids:
+            del self.jobs[job_id], self.confirmation_counts[job_id]
+        if request.announcement is not None:
+            changed_ids |= self._adopt_announcement(request.announcement, chains, received_at)
+        if changed_ids:
+            self._replace_invitations(changed_ids)
+        for job_id, replies in self.jobs.items():
+            if job_id not in self.unadopted_job_ids:
+                self.confirmation_counts[job_id] += replies.epoch == request.epoch
+            if replies.job.state == "running":
+                self._job_ids |= dict.fromkeys(request.invited_ids.get(job_id, ()), job_id)
+        return changed_ids
+
+    def pop_reports(self, request: ExchangeRequest, now: float) -> dict[str | None, list[ClientReport]]:
+        """Return the batch by job id, with the first contacts under None."""
+        entries, self._new_reports, self._candidate_count = self._new_reports, {}, 0
+        for client_id, entry in self._latest_reports.items() if request.is_takeover else ():
+            if (replies := self.find_job(client_id)) and replies.epoch < request.epoch:
+                is_inherited = entry.job_id == replies.job_id
+                entries[client_id] = entry._replace(report=replace(entry.report, is_inherited=is_inherited))
+        reports: dict[str | None, list[ClientReport]] = {}
+        for job_id, report, reported_at in entries.values():
+            reports.setdefault(job_id, []).append(replace(report, age_seconds=round(now - reported_at, 3)))
+        return reports
+
+    def _adopt_announcement(
+        self, announcement: Announcement, chains: Mapping[str, ManifestChain], received_at: float
+    ) -> set[str]:
+        """An entry needs the view of its version, so that clients can download what they hear of."""
+        self.announcement, changed_ids = announcement, set()
+        self.unadopted_job_ids = frozenset(
+            job_id
+            for job_id, job in announcement.jobs.items()
+            if job_id not in chains or chains[job_id].latest_version < job.latest_version
+        )
+        for job_id in announcement.jobs:
+            if job_id not in self.unadopted_job_ids:
+                replies = ReplyBuilder(announcement, chains[job_id], received_at)
+                if job_id not in self.jobs or self.jobs[job_id].state_tag != replies.state_tag:
+                    self.jobs[job_id] = replies
+                    changed_ids.add(job_id)
+        for job_id, replies in self.jobs.items():
+            # An outdated entry keeps its position, so that clients can tell it from a current one.
+            if job_id not in self.unadopted_job_ids and replies.epoch == announcement.position.epoch:
+                replies.adopt_header(announcement)
+        return changed_ids
+
+    def _replace_invitations(self, job_ids: Container[str]) -> None:
+        self._job_ids = {key: job_id for key, job_id in self._job_ids.items() if job_id not in job_ids}
+        for job_id, replies in self.jobs.items():
+            if job_id in job_ids:
+                self._job_ids |= dict.fromkeys(replies.list_invited_ids(), job_id)
+        self._latest_reports = {
+            key: entry
+            for key, entry in self._latest_reports.items()
+            if entry.job_id == self._job_ids.get(key)
+        }
