@@ -32,7 +32,7 @@ from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.storage.blobs import BlobStore
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.trainer import ChatTrainer
 
 CAPABILITIES = {
     "arm": {"architecture": "arm64"},
@@ -146,7 +146,7 @@ def run_steps(arguments: argparse.Namespace, chat_path: Path) -> None:
                 file.write(trained.gather(chunk, index * 2**20))
         return Revision(None, trained.parameter_count, MergedValues(base.source, trained, FileValues(path)))
 
-    trainer = TransformersTrainer(chat_path)
+    trainer = ChatTrainer(chat_path)
     trainer.load_model(job, arguments.store, open_revision)
     for block in arguments.blocks:
         trainer.start_round(block, seed=0)

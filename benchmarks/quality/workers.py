@@ -14,15 +14,15 @@ from benchmarks.quality.server import write_chats
 from fedlap.client.compute.blocks import compute_provisional_scale
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.stripes import get_block_values
-from fedlap.training.causal_model import load_encoder
-from fedlap.training.chats import ChatFile, read_chats
+from fedlap.training.chats.files import ChatFile, read_chats
 from fedlap.training.dataset import ClientDataset
-from fedlap.training.drift import compute_divergences, record_baseline
-from fedlap.training.general_prompts import GENERAL_PROMPTS
-from fedlap.training.loss import compute_total_loss
+from fedlap.training.evaluation.drift import compute_divergences, record_baseline
+from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS
 from fedlap.training.memorisation import MemorisationGuard
-from fedlap.training.trainer import TransformersTrainer
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.pytorch.causal_model import load_encoder
+from fedlap.training.pytorch.loss import compute_total_loss
+from fedlap.training.pytorch.working_copy import WorkingCopy
+from fedlap.training.trainer import ChatTrainer
 
 _worker = None
 
@@ -36,7 +36,7 @@ class Worker:
     def __init__(self, job, directory, blocks, held_out_path, share):
         """`share` is this worker's slice of the held-out chats and of the prompts for drift."""
         self._job, self._directory, self._blocks = job, directory, blocks
-        self._trainer = TransformersTrainer(held_out_path)
+        self._trainer = ChatTrainer(held_out_path)
         self._trainer.load_model(job, directory, blocks.__getitem__)
         self._encoder = load_encoder(directory, job.spec.max_length)
         self._examples = list(self._encoder.encode_chats(read_chats(held_out_path)[share]))

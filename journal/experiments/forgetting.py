@@ -24,13 +24,13 @@ from msgspec.structs import replace
 from benchmarks.quality import Experiment, Settings, parse_run
 from fedlap.codec.floats import convert_to_float32
 from fedlap.codec.grid import round_to_revision
-from fedlap.training import stored_model
-from fedlap.training.chats import read_chats
-from fedlap.training.drift import _merge_other_tokens
-from fedlap.training.examples import Example
-from fedlap.training.general_prompts import GENERAL_PROMPTS
-from fedlap.training.loss import compute_loss_sums, compute_target_logits
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.chats.files import read_chats
+from fedlap.training.encoding.examples import Example
+from fedlap.training.evaluation.drift import _merge_other_tokens
+from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS
+from fedlap.training.pytorch import stored_model
+from fedlap.training.pytorch.loss import compute_loss_sums, compute_target_logits
+from fedlap.training.trainer import ChatTrainer
 
 TASKS = (
     "Explain {}.",
@@ -136,7 +136,7 @@ def main(train_path: str, eval_path: str, cache_path: str, run: str) -> None:
     if options.distillation_interval:
         stored_model.compute_loss_sums = compute_distilled_loss_sums
     # start_round evaluates the guard's reference, and tenures are too short for a second one.
-    TransformersTrainer.evaluate_held_out = lambda self: None
+    ChatTrainer.evaluate_held_out = lambda self: None
     with tempfile.TemporaryDirectory() as directory:
         experiment = Experiment(settings, spec, Path(train_path), Path(directory))
         examples = list(experiment.encoder.encode_chats(read_chats(Path(eval_path))[::4]))

@@ -20,10 +20,10 @@ from fedlap.codec.requantiser import add_change, read_codes, replace_codes
 from fedlap.model.gguf.checkpoint import convert_to_directory
 from fedlap.model.gguf.values import GgufValues
 from fedlap.model.value_sources import FileValues
-from fedlap.training.chats import read_chats
-from fedlap.training.evaluation import _load_model
-from fedlap.training.general_prompts import GENERAL_PROMPTS
-from fedlap.training.loss import compute_total_loss
+from fedlap.training.chats.files import read_chats
+from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS
+from fedlap.training.evaluation.models import _load_model
+from fedlap.training.pytorch.loss import compute_total_loss
 
 
 def train_changes(path, dialogue_path, run, directory):

@@ -13,7 +13,7 @@ import pytest
 from fedlap.operations.client_lists import read_client_ids
 from fedlap.runtime.logs import configure_logging
 from fedlap.storage.scratch import open_scratch_directory
-from fedlap.training.chat_formats import parse_chat
+from fedlap.training.chats.formats import parse_chat
 
 COMMAND_TEMPLATE = """
 import os, sys, time

@@ -9,8 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.chat_formats import parse_chat
-from fedlap.training.chats import ChatFile, list_client_ids, read_chats
+from fedlap.training.chats.files import ChatFile, list_client_ids, read_chats
+from fedlap.training.chats.formats import parse_chat
 from tests.support.checkpoints import create_messages
 
 CONVERSATIONS = [create_messages("a\u2028b\x85c", "d\u2029 é"), create_messages("line\r\nbreak", "ok")]

@@ -18,12 +18,12 @@ from fedlap.client.trainer import ModelLoadError
 from fedlap.model.provenance import verify_export
 from fedlap.operations.job_file import validate_job_file
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
-from fedlap.training import stored_model
-from fedlap.training.causal_model import load_encoder
-from fedlap.training.chats import read_chats
+from fedlap.training.chats.files import read_chats
+from fedlap.training.encoding.tokenizer import load_tokenizer
 from fedlap.training.inspection import inspect_model
-from fedlap.training.tokenizer import load_tokenizer
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.pytorch import stored_model
+from fedlap.training.pytorch.causal_model import load_encoder
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_tokenizer, write_chats
 from tests.support.imported_job import ImportedJob
 
@@ -102,7 +102,7 @@ def compute_stored_gradients(model_class, directory, examples):
 def test_the_text_layers_train_as_in_transformers_and_export_as_stored(tmp_path, storage, family):
     source, chat_path = tmp_path / "source", write_chats(tmp_path / "chats.jsonl", chats_per_client=1)
     model = save_model(source, family, torch.float16)
-    job, trainer = ImportedJob(source, tmp_path, batch_size=8), TransformersTrainer(chat_path)
+    job, trainer = ImportedJob(source, tmp_path, batch_size=8), ChatTrainer(chat_path)
     job.load_trainer(trainer)
     examples = load_encoder(source, 64).encode_chats(read_chats(chat_path))
     gradients = compute_stored_gradients(type(model), source, examples)
@@ -154,7 +154,7 @@ def test_a_step_keeps_to_the_budget_whatever_the_layers_save(tmp_path, monkeypat
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_PARAMETER_BYTES", 0)
     monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", 0)
     save_model(tmp_path / "source", family, torch.float16, num_hidden_layers=12, **settings)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", chats_per_client=2))
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl", chats_per_client=2))
     ImportedJob(tmp_path / "source", tmp_path).load_trainer(trainer)
     trainer.start_round(0, seed=0)
 
@@ -171,7 +171,7 @@ def test_the_bytes_that_a_mamba_step_allocates_are_linear_in_the_length(tmp_path
     save_model(tmp_path / "source", "mamba", torch.float16)
     job, total_bytes = ImportedJob(tmp_path / "source", tmp_path, max_length=512), []
     for length in (1, 70):
-        trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", 1, 1, reply="a" * length))
+        trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl", 1, 1, reply="a" * length))
         job.load_trainer(trainer)
         trainer.start_round(1, seed=0)
         with LiveBytesMode() as mode:
@@ -254,7 +254,7 @@ def test_a_load_error_names_its_cause_for_the_operator(tmp_path):
     remove_tokenizer(job.asset_directory)
 
     with pytest.raises(ModelLoadError, match="tokenizer"):
-        job.load_trainer(TransformersTrainer(write_chats(tmp_path / "chats.jsonl")))
+        job.load_trainer(ChatTrainer(write_chats(tmp_path / "chats.jsonl")))
 
 
 def test_an_export_stops_at_the_end_of_turn_and_keeps_the_files_that_loaders_read(tmp_path):

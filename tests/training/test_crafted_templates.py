@@ -17,10 +17,10 @@ from fedlap.client.runner import serve_client
 from fedlap.client.trainer import CallCancelledError
 from fedlap.operations.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.training.causal_model import load_encoder
-from fedlap.training.chats import read_chats
-from fedlap.training.examples import create_example
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.chats.files import read_chats
+from fedlap.training.encoding.examples import create_example
+from fedlap.training.pytorch.causal_model import load_encoder
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_messages, create_tokenizer
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.imported_job import ImportedJob
@@ -51,7 +51,7 @@ def write_questions(path, *questions):
 def load_private_trainer(directory, statement, *questions, **options):
     checkpoint = create_crafted_checkpoint(directory / "model", statement)
     job = ImportedJob(checkpoint, directory, PrivacyPolicy(min_sum_size=2))
-    trainer = TransformersTrainer(write_questions(directory / "chats.jsonl", *questions), **options)
+    trainer = ChatTrainer(write_questions(directory / "chats.jsonl", *questions), **options)
     assert job.load_trainer(trainer) == len(set(questions))
     return job, trainer
 
@@ -66,7 +66,7 @@ async def test_client_takes_part_in_two_jobs_although_the_template_never_returns
     )
 
     async def run_client(cluster, index, question):
-        trainer = TransformersTrainer(write_questions(tmp_path / f"{index}.jsonl", question))
+        trainer = ChatTrainer(write_questions(tmp_path / f"{index}.jsonl", question))
         profile, observer = cluster.create_profile("device", f"client-{index}"), history[question].append
         await serve_client(profile, tmp_path / f"client-{index}", trainer, observer=observer)
 
@@ -195,7 +195,7 @@ async def test_stored_reply_does_not_resume_the_template_of_another_chat(tmp_pat
 
 async def test_suspended_tokenizer_process_ends_with_its_killed_client(tmp_path):
     program = (
-        "import sys; from fedlap.training.isolated_encoder import IsolatedEncoder; "
+        "import sys; from fedlap.training.encoding.isolated_encoder import IsolatedEncoder; "
         "encoder = IsolatedEncoder(sys.argv[1], 64, [], 999); encoder.wait_until_ready(); "
         "print(flush=True); input()"
     )

@@ -2,10 +2,10 @@ import json
 
 import pytest
 
-from fedlap.training.chats import ChatFile
+from fedlap.training.chats.files import ChatFile
 from fedlap.training.dataset import ClientDataset
-from fedlap.training.examples import ExampleEncoder
-from fedlap.training.templates import ChatTemplate
+from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.templates import ChatTemplate
 from tests.support.checkpoints import END_OF_TURN, create_messages, create_tokenizer
 
 TOKENIZER = create_tokenizer()

@@ -6,8 +6,8 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.model.provenance import verify_export
-from fedlap.training.chats import read_chats
-from fedlap.training.evaluation import compute_held_out_loss
+from fedlap.training.chats.files import read_chats
+from fedlap.training.evaluation.models import compute_held_out_loss
 from tests.support.checkpoints import create_checkpoint
 
 

@@ -8,10 +8,10 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.chats import read_chats
-from fedlap.training.evaluation import create_baseline, evaluate_model
-from fedlap.training.general_prompts import GENERAL_PROMPTS, read_prompts
-from fedlap.training.monitor import VersionMonitor
+from fedlap.training.chats.files import read_chats
+from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS, read_prompts
+from fedlap.training.evaluation.models import create_baseline, evaluate_model
+from fedlap.training.evaluation.monitor import VersionMonitor
 from tests.support.checkpoints import create_checkpoint, create_messages, write_chats
 from tests.support.imported_job import ImportedJob
 
@@ -58,7 +58,7 @@ def test_drift_is_the_kl_divergence_on_the_baselines_greedy_replies(directory, m
     chats = read_chats(directory / "chats.jsonl")
 
     evaluation = evaluate_model(directory / "2", chats, 64, 3, create_baseline(directory / "0", PROMPTS))
-    monkeypatch.setattr("fedlap.training.drift._TOP_TOKEN_COUNT", 128)
+    monkeypatch.setattr("fedlap.training.evaluation.drift._TOP_TOKEN_COUNT", 128)
     truncated = evaluate_model(directory / "2", chats, 64, 0, create_baseline(directory / "0", PROMPTS))
 
     assert evaluation.drift == pytest.approx(expected_drift, rel=1e-4)

@@ -11,9 +11,9 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.protocol.errors import InvalidInputError, UnavailableError
-from fedlap.training.chats import read_chats
-from fedlap.training.evaluation import create_baseline, evaluate_model
-from fedlap.training.tokenizer import load_tokenizer
+from fedlap.training.chats.files import read_chats
+from fedlap.training.encoding.tokenizer import load_tokenizer
+from fedlap.training.evaluation.models import create_baseline, evaluate_model
 from tests.support.checkpoints import create_checkpoint, create_tokenizer, write_chats
 
 

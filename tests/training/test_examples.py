@@ -6,10 +6,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedlap.model.assets import DEFAULT_CHAT_TEMPLATE
-from fedlap.training.chat_encoder import split_into_windows
-from fedlap.training.chat_formats import parse_chat
-from fedlap.training.examples import ExampleEncoder
-from fedlap.training.templates import ChatTemplate
+from fedlap.training.chats.formats import parse_chat
+from fedlap.training.encoding.chat_encoder import split_into_windows
+from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.templates import ChatTemplate
 from tests.support.checkpoints import CHATML_TEMPLATE, END_OF_TURN, create_messages, create_tokenizer
 
 # Marks only the final message, as templates of reasoning models do.

@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from fedlap.client.trainer import StepTimes
-from fedlap.training.examples import Example
+from fedlap.training.encoding.examples import Example
 from tests.training.test_crafted_templates import ENDLESS_LOOP, load_private_trainer
 
 

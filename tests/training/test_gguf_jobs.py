@@ -13,8 +13,8 @@ from fedlap.model.importer import import_checkpoint
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import compute_chunks_digest, compute_digest
 from fedlap.protocol.errors import ConflictError, FedlapError, IntegrityError, InvalidInputError
-from fedlap.training import stored_model
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.pytorch import stored_model
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.clients import Device, run_devices
 from tests.support.gguf_files import write_gguf
@@ -52,7 +52,7 @@ async def test_seeded_clients_train_on_the_file_and_one_survives_its_replacement
             "client", "seed", shutil.copy("assistant.gguf", f"{name}.gguf"), "--directory", name
         )
         devices.append(Device(cluster.create_profile("device", name), tmp_path / name))
-        devices[-1].trainer = TransformersTrainer(chat_path)
+        devices[-1].trainer = ChatTrainer(chat_path)
     replaced, other_data = devices[1], data[:-4000] + bytes(4000)
 
     def replace_file(event):
@@ -131,7 +131,7 @@ async def test_continuation_of_a_job_on_all_values_uses_the_file_and_exports_a_d
     )
     devices, options = [Device(cluster.create_profile("device", name), tmp_path / name) for name in "ab"], ()
     for device in devices:
-        device.trainer = TransformersTrainer(write_chats(tmp_path / f"{device.client_id}.jsonl"))
+        device.trainer = ChatTrainer(write_chats(tmp_path / f"{device.client_id}.jsonl"))
     monkeypatch.setattr(
         ModelFiles, "_verify_revision", lambda *_: pytest.fail("an intact store was verified")
     )
@@ -157,7 +157,7 @@ def test_change_of_a_streamed_frozen_tensor_before_its_first_use_is_detected(tmp
     path = write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "assistant.gguf")
     job = ImportedJob(path, tmp_path)
     (job.asset_directory / "base.gguf").symlink_to(path)
-    job.load_trainer(trainer := TransformersTrainer(write_chats(tmp_path / "chats.jsonl")))
+    job.load_trainer(trainer := ChatTrainer(write_chats(tmp_path / "chats.jsonl")))
     embedding = next(item for item in job.descriptor.layout.base.tensors if "embed" in item.name)
     with path.open("r+b") as file:
         file.seek(embedding.offset)

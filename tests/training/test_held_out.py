@@ -9,8 +9,8 @@ import pytest
 from transformers.utils import chat_template_utils
 
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.training.templates import ChatTemplate
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.encoding.templates import ChatTemplate
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import (
     CHATML_TEMPLATE,
     END_OF_TURN,
@@ -28,7 +28,7 @@ from tests.training.test_dataset import create_dataset, draw_replies, list_held_
 
 
 def load_trainer(job, directory):
-    trainer = TransformersTrainer(directory / "chats.jsonl", history_path=directory / "training.json")
+    trainer = ChatTrainer(directory / "chats.jsonl", history_path=directory / "training.json")
     job.load_trainer(trainer)
     return trainer
 
@@ -164,7 +164,7 @@ def test_template_formats_a_constant_date_like_strftime(date_format, is_named):
 
 def test_example_count_of_a_private_job_does_not_show_which_chats_are_held_out(tmp_path):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, PrivacyPolicy(min_sum_size=2))
-    trainer = TransformersTrainer(write_questions(tmp_path / "chats.jsonl", HELD_OUT_QUESTIONS[0]))
+    trainer = ChatTrainer(write_questions(tmp_path / "chats.jsonl", HELD_OUT_QUESTIONS[0]))
 
     assert job.load_trainer(trainer) == 1 and trainer.evaluate_held_out() > 0
     trainer.start_round(0, 0)

@@ -8,9 +8,9 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.chats import read_chats
-from fedlap.training.evaluation import evaluate_model
-from fedlap.training.held_out import list_held_out_replies, select_held_out_chats
+from fedlap.training.chats.files import read_chats
+from fedlap.training.chats.held_out import list_held_out_replies, select_held_out_chats
+from fedlap.training.evaluation.models import evaluate_model
 from tests.support.checkpoints import create_checkpoint, write_chats
 
 

@@ -11,8 +11,8 @@ from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.client.store.checked_files import encode_with_checksum
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.training.stored_model import StoredModel
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.pytorch.stored_model import StoredModel
+from fedlap.training.trainer import ChatTrainer
 from fedlap.training.update_rules import AdamPath
 from tests.support.checkpoints import create_checkpoint
 from tests.support.imported_job import ImportedJob
@@ -29,7 +29,7 @@ def client(tmp_path, monkeypatch):
     def restart_trainer(questions="a", **fields):
         state.job.descriptor = replace(state.job.descriptor, **fields)
         chat_path = write_questions(tmp_path / "chats.jsonl", *questions)
-        state.trainer = TransformersTrainer(chat_path, history_path=tmp_path / "training.json")
+        state.trainer = ChatTrainer(chat_path, history_path=tmp_path / "training.json")
         state.job.load_trainer(state.trainer)
 
     def train_rounds(round_count, train_loss=1.5, held_out_loss=3.0):
@@ -126,7 +126,7 @@ def test_private_round_needs_no_file_and_no_further_pass(client, tmp_path):
 def test_history_cannot_replace_the_chat_file(tmp_path):
     chat_path = write_questions(tmp_path / "training.json", "Hello")
     with pytest.raises(InvalidInputError, match="would be replaced"):
-        TransformersTrainer(chat_path, history_path=chat_path)
+        ChatTrainer(chat_path, history_path=chat_path)
 
 
 def test_file_with_first_losses_opens_without_a_warning(client, tmp_path, caplog):
@@ -147,8 +147,6 @@ def test_read_error_only_restarts_the_guard(tmp_path, monkeypatch, caplog):
         raise OSError(errno.EIO, "Input/output error")
 
     monkeypatch.setattr("pathlib.Path.read_bytes", fail_read)
-    TransformersTrainer(
-        write_questions(tmp_path / "chats.jsonl", "a"), history_path=tmp_path / "training.json"
-    )
+    ChatTrainer(write_questions(tmp_path / "chats.jsonl", "a"), history_path=tmp_path / "training.json")
 
     assert "guard starts again" in caplog.text

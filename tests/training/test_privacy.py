@@ -13,7 +13,7 @@ from fedlap.aggregation.planning import describe_privacy
 from fedlap.client.runner import serve_client
 from fedlap.operations.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import create_checkpoint, create_tokenizer, write_chats
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.imported_job import ImportedJob
@@ -82,7 +82,7 @@ async def test_no_chat_text_leaves_a_client_and_no_update_is_kept(tmp_path, monk
             for name in ("client-0", "client-1"):
                 profile, trainer = (
                     cluster.create_profile("device", name),
-                    TransformersTrainer(chat_path, name),
+                    ChatTrainer(chat_path, name),
                 )
                 clients.create_task(serve_client(profile, tmp_path / name, trainer, stop_after_job=True))
         status = await cluster.operator.get_job(job_id)

@@ -67,8 +67,8 @@ def test_under_heavy_noise_the_step_does_not_depend_on_the_learning_rate(tmp_pat
 )
 def test_the_trial_uses_only_idle_cores(tmp_path, monkeypatch, idle_count, has_override, expected_counts):
     thread_counts, percents = [], [0] * idle_count + [100] * (32 - idle_count)
-    monkeypatch.setattr("fedlap.training.threads._DEFAULT_THREAD_COUNT", 32)
-    monkeypatch.setattr("fedlap.training.threads.count_usable_cpus", lambda: 32)
+    monkeypatch.setattr("fedlap.training.pytorch.threads._DEFAULT_THREAD_COUNT", 32)
+    monkeypatch.setattr("fedlap.training.pytorch.threads.count_usable_cpus", lambda: 32)
     monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(32)))
     monkeypatch.setattr("psutil.cpu_percent", lambda *_, **__: percents)
     monkeypatch.setattr(torch, "set_num_threads", thread_counts.append)

@@ -21,13 +21,13 @@ from fedlap.model.tensor_file import list_tensors
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.training import stored_model
-from fedlap.training.causal_model import choose_compute_dtype
-from fedlap.training.examples import Example
-from fedlap.training.stored_model import StoredModel, map_tensors
-from fedlap.training.streaming import heap, weights
-from fedlap.training.trainer import TransformersTrainer
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.encoding.examples import Example
+from fedlap.training.pytorch import stored_model
+from fedlap.training.pytorch.causal_model import choose_compute_dtype
+from fedlap.training.pytorch.stored_model import StoredModel, map_tensors
+from fedlap.training.pytorch.streaming import heap, weights
+from fedlap.training.pytorch.working_copy import WorkingCopy
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.imported_job import ImportedJob
 
@@ -92,7 +92,7 @@ def test_the_loss_and_gradient_are_those_of_transformers(
 def test_a_tensor_that_changes_on_disk_stops_the_step_that_reads_it(tmp_path, is_frozen):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
     paths = [job.store.get_path(digest) for digest in job.chain.manifests[0].blocks]
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl"))
     trainer.load_model(
         job.descriptor, job.asset_directory, lambda block: np.memmap(paths[block], np.uint16, "c")
     )
@@ -111,7 +111,7 @@ def test_a_streamed_round_equals_a_resident_round_and_copies_written_blocks(tmp_
     job, deltas = ImportedJob(create_checkpoint(tmp_path / "source", dtype="float16"), tmp_path), []
     for resident_bytes in (0, 2**30):
         monkeypatch.setattr(stored_model, "MAX_RESIDENT_MODEL_BYTES", resident_bytes)
-        trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+        trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl"))
         job.load_trainer(trainer)
         trainer.write_block(2, bits := job.blocks[0].copy())
         bits[:] = 0
@@ -143,7 +143,7 @@ def test_activation_budget_leaves_memory_for_the_tokenizer_process(
     tmp_path, monkeypatch, policy, expected_bytes
 ):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy)
-    job.load_trainer(trainer := TransformersTrainer(write_chats(tmp_path / "chats.jsonl")))
+    job.load_trainer(trainer := ChatTrainer(write_chats(tmp_path / "chats.jsonl")))
     monkeypatch.setattr(stored_model, "limit_activations", spy := Mock(wraps=stored_model.limit_activations))
     trainer.measure_steps()
     trainer.start_round(0, seed=0)
@@ -174,7 +174,7 @@ def stored_job(tmp_path):
         parameter_count=bits.size,
     )
     digests[block] = download.digest
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl"))
     shutil.copytree(job.store.directory, tmp_path / "client" / "blobs")
     with DiskStore(tmp_path / "client") as store:
         patch = encode_patch(bits, job.blocks[block], "bfloat16", (), trained.stripe_count)
@@ -263,7 +263,7 @@ def test_block_of_nan_is_read_back_exactly(tmp_path, monkeypatch, compute_dtype,
     """A resync would show an operator that crafts a reference whether the client has evaluated it."""
     monkeypatch.setattr("fedlap.training.trainer.choose_compute_dtype", lambda dtype: compute_dtype)
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
-    job.load_trainer(trainer := TransformersTrainer(write_chats(tmp_path / "chats.jsonl")))
+    job.load_trainer(trainer := ChatTrainer(write_chats(tmp_path / "chats.jsonl")))
     for bits in (np.full_like(job.blocks[0], nan_bits), job.blocks[0]):
         trainer.write_block(0, bits)
 

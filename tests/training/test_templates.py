@@ -9,9 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedlap.training.chat_formats import parse_chat
-from fedlap.training.examples import ExampleEncoder
-from fedlap.training.templates import ChatTemplate
+from fedlap.training.chats.formats import parse_chat
+from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.templates import ChatTemplate
 from tests.support.checkpoints import create_messages, create_tokenizer
 
 TOOLS = "{% for t in tools or [] %}<system>{{ t.function.name }}<end>{% endfor %}"

@@ -1,7 +1,7 @@
 import pytest
 
 from fedlap.runtime.cpus import count_usable_cpus
-from fedlap.training import threads
+from fedlap.training.pytorch import threads
 
 
 @pytest.mark.parametrize(

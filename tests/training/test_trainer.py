@@ -11,12 +11,12 @@ from torch.nn.utils import parameters_to_vector, vector_to_parameters
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
-from fedlap.training import stored_model
-from fedlap.training.causal_model import load_encoder
-from fedlap.training.chats import read_chats
-from fedlap.training.evaluation import compute_held_out_loss, evaluate_model
-from fedlap.training.held_out import list_held_out_replies
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.chats.files import read_chats
+from fedlap.training.chats.held_out import list_held_out_replies
+from fedlap.training.evaluation.models import compute_held_out_loss, evaluate_model
+from fedlap.training.pytorch import stored_model
+from fedlap.training.pytorch.causal_model import load_encoder
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import (
     CHATML_TEMPLATE,
     create_checkpoint,
@@ -52,7 +52,7 @@ def rewrite_tensors(directory, change_tensors):
 def test_rounds_lower_the_loss_of_the_exported_model(tmp_path, family, dtype):
     job = ImportedJob(create_checkpoint(tmp_path / "source", family, dtype), tmp_path, learning_rate=0.01)
     chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=40)
-    trainer = TransformersTrainer(chat_path)
+    trainer = ChatTrainer(chat_path)
     assert 30 < job.load_trainer(trainer) < 40
 
     for _ in range(6):
@@ -98,7 +98,7 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
         )
     chat_path = write_chats(tmp_path / "chats.jsonl", chats_per_client=3)
     chat_path.write_text(chat_path.read_text().replace("01?", "00?").replace("02?", "00?"))
-    trainer = TransformersTrainer(chat_path)
+    trainer = ChatTrainer(chat_path)
     job.load_trainer(trainer)
     model = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
     example = next(load_encoder(source, 64).encode_chats(read_chats(chat_path)))
@@ -177,7 +177,7 @@ def test_under_a_guarantee_no_text_causes_an_error_or_an_empty_dataset(tmp_path,
         return forward(module, input_ids, **arguments)
 
     monkeypatch.setattr(transformers.LlamaModel, "forward", run_failing_forward)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", reply="The code is 369"))
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl", reply="The code is 369"))
 
     assert ImportedJob(source, tmp_path, PrivacyPolicy(), clients_per_round=100).load_trainer(trainer) > 0
 
@@ -194,7 +194,7 @@ def test_gpt2_files_without_prefix_and_with_mask_buffers_train(tmp_path):
         ),
     )
     job = ImportedJob(source, tmp_path, max_length=512)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", reply="longer than the context " * 9))
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl", reply="longer than the context " * 9))
     job.load_trainer(trainer)
 
     assert train_round(trainer, 0).delta.any()
@@ -203,7 +203,7 @@ def test_gpt2_files_without_prefix_and_with_mask_buffers_train(tmp_path):
 
 def test_the_checksum_reads_the_tensors_that_the_model_uses(tmp_path):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl"))
     job.load_trainer(trainer)
 
     trainer.model.module.model.layers[1].mlp.up_proj.weight[0, 0] += 1
@@ -214,7 +214,7 @@ def test_the_checksum_reads_the_tensors_that_the_model_uses(tmp_path):
 @pytest.mark.parametrize("chat_count", [0, 2])
 def test_failure_case_15_the_weight_is_the_number_of_examples_really_trained(tmp_path, chat_count):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl", 2, chat_count), "client-1")
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl", 2, chat_count), "client-1")
     assert job.load_trainer(trainer) == chat_count
 
     result = train_round(trainer, 0, step_count=10)
@@ -231,7 +231,7 @@ def test_a_round_whose_own_steps_make_the_loss_explode_reports_infinity(tmp_path
         lambda tensors: tensors | {"model.norm.weight": 4 * tensors["model.norm.weight"]},
     )
     job = ImportedJob(source, tmp_path, learning_rate=0.01)
-    trainer = TransformersTrainer(write_chats(tmp_path / "chats.jsonl"))
+    trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl"))
     job.load_trainer(trainer)
     for _ in range(9):
         block = job.get_next_block()

@@ -11,8 +11,8 @@ from packaging.requirements import Requirement
 
 from fedlap.client.trainer import ModelLoadError
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.causal_model import load_causal_model, load_config
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.pytorch.causal_model import load_causal_model, load_config
+from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import create_checkpoint, create_messages
 from tests.support.imported_job import ImportedJob
 
@@ -30,7 +30,7 @@ def job(tmp_path, monkeypatch):
 
 def get_load_error(job, chat_path="chats.jsonl"):
     with pytest.raises(ModelLoadError) as error:
-        job.load_trainer(TransformersTrainer(chat_path))
+        job.load_trainer(ChatTrainer(chat_path))
     return str(error.value)
 
 
@@ -66,11 +66,11 @@ def test_loading_does_not_show_whether_a_path_exists(job, tmp_path, name):
     settings = json.loads(path.read_text()) | {name: str(tmp_path / "probe")}
     path.unlink()
     path.write_text(json.dumps(settings))
-    example_count = job.load_trainer(TransformersTrainer("chats.jsonl"))
+    example_count = job.load_trainer(ChatTrainer("chats.jsonl"))
 
     (tmp_path / "probe").touch()
 
-    assert job.load_trainer(TransformersTrainer("chats.jsonl")) == example_count == 1
+    assert job.load_trainer(ChatTrainer("chats.jsonl")) == example_count == 1
 
 
 def test_the_key_of_an_object_cannot_name_a_file(job, tmp_path):
@@ -80,7 +80,7 @@ def test_the_key_of_an_object_cannot_name_a_file(job, tmp_path):
     path.write_text(json.dumps(settings))
     other_path.write_text("no tokenizer")
 
-    assert job.load_trainer(TransformersTrainer("chats.jsonl")) == 1
+    assert job.load_trainer(ChatTrainer("chats.jsonl")) == 1
 
 
 def test_a_tokenizer_that_needs_an_ignored_setting_is_refused_at_submission(tmp_path):

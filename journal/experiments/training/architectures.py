@@ -21,11 +21,11 @@ from fedlap.model.assets import read_asset_files
 from fedlap.model.checkpoint import list_checkpoint_tensors
 from fedlap.model.partition import partition_tensors
 from fedlap.protocol.errors import InvalidInputError, describe_error
-from fedlap.training import stored_model
-from fedlap.training.causal_model import get_model_class
-from fedlap.training.examples import Example
+from fedlap.training.encoding.examples import Example
 from fedlap.training.inspection import inspect_model
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.pytorch import stored_model
+from fedlap.training.pytorch.causal_model import get_model_class
+from fedlap.training.pytorch.working_copy import WorkingCopy
 
 NAMES_BY_VALUE = {
     264: "vocab_size vocab_size_per_layer_input",

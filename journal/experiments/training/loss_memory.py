@@ -15,7 +15,7 @@ import torch
 from contention import load_trainer
 
 from fedlap.training import trainer as trainer_module
-from fedlap.training.examples import Example
+from fedlap.training.encoding.examples import Example
 
 ROUND_COUNT, STEP_COUNT = 10, 8
 _CHUNK_LOGIT_COUNT = 2**17

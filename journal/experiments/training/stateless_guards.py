@@ -14,9 +14,9 @@ import torch
 from huggingface_hub import snapshot_download
 from transformers import AutoModelForCausalLM
 
-from fedlap.training.causal_model import load_encoder
-from fedlap.training.chats import read_chats
-from fedlap.training.loss import compute_loss_sums, compute_mean_loss
+from fedlap.training.chats.files import read_chats
+from fedlap.training.pytorch.causal_model import load_encoder
+from fedlap.training.pytorch.loss import compute_loss_sums, compute_mean_loss
 
 ROUND_COUNT, STEP_COUNT, LEARNING_RATE = 24, 8, 5.5e-4
 

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import torch
 
-from fedlap.training.causal_model import load_causal_model, load_encoder
-from fedlap.training.chats import read_chats
-from fedlap.training.drift import record_baseline
-from fedlap.training.general_prompts import GENERAL_PROMPTS
+from fedlap.training.chats.files import read_chats
+from fedlap.training.evaluation.drift import record_baseline
+from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS
+from fedlap.training.pytorch.causal_model import load_causal_model, load_encoder
 
 
 def encode_dialogues(encoder, dialogues):

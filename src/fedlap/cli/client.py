@@ -52,11 +52,11 @@ def run_client(
 
     access_profile = load_access_profile(profile, enrolment)
     require_extra("train", "transformers")
-    from fedlap.training.threads import limit_threads
-    from fedlap.training.trainer import TransformersTrainer
+    from fedlap.training.pytorch.threads import limit_threads
+    from fedlap.training.trainer import ChatTrainer
 
     limit_threads()
-    trainer = TransformersTrainer(data, data_client_id, directory / "training.json")
+    trainer = ChatTrainer(data, data_client_id, directory / "training.json")
     client = serve_client(
         access_profile,
         directory,

@@ -126,7 +126,7 @@ def watch_job(
     monitor = None
     if data is not None:
         require_extra("train", "transformers")
-        from fedlap.training.monitor import VersionMonitor
+        from fedlap.training.evaluation.monitor import VersionMonitor
 
         monitor = VersionMonitor(data, prompts, max_regression, max_drift)
     elif (prompts, max_regression, max_drift) != (None, None, None):

@@ -20,7 +20,7 @@ from fedlap.protocol.wording import format_count
 
 if TYPE_CHECKING:
     from fedlap.operations.verification import Verification
-    from fedlap.training.evaluation import Evaluation
+    from fedlap.training.evaluation.models import Evaluation
 
 AuthorityOption = Annotated[
     Path | None,
@@ -160,7 +160,7 @@ def _locate_model(model: str, profile: Path) -> Path:
 def _choose_baseline(directories: dict[str, Path]) -> str | None:
     """Return the first candidate: version 0 for a job reference, or a directory that no job has trained."""
     from fedlap.operations.job_file import parse_version_reference
-    from fedlap.training.evaluation import is_trained_export
+    from fedlap.training.evaluation.models import is_trained_export
 
     for model, directory in directories.items():
         if not directory.is_dir():
@@ -201,10 +201,10 @@ def evaluate_models(
     from fedlap.storage.scratch import open_scratch_directory
 
     require_extra("train", "transformers")
-    from fedlap.training.chats import read_chats
-    from fedlap.training.evaluation import choose_max_length, create_baseline, evaluate_model
-    from fedlap.training.general_prompts import read_prompts
-    from fedlap.training.held_out import select_held_out_chats
+    from fedlap.training.chats.files import read_chats
+    from fedlap.training.chats.held_out import select_held_out_chats
+    from fedlap.training.evaluation.general_prompts import read_prompts
+    from fedlap.training.evaluation.models import choose_max_length, create_baseline, evaluate_model
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
     chats = select_held_out_chats(chats) if held_out else chats

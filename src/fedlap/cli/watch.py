@@ -15,7 +15,7 @@ from fedlap.storage.blobs import BlobStore
 from fedlap.storage.scratch import open_scratch_directory
 
 if TYPE_CHECKING:
-    from fedlap.training.monitor import VersionEvaluation, VersionMonitor
+    from fedlap.training.evaluation.monitor import VersionEvaluation, VersionMonitor
 
 
 def _print_json(value: object) -> None:

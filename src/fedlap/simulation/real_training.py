@@ -23,18 +23,18 @@ from fedlap.simulation.host.processes import SINGLE_THREAD_ENVIRONMENT
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
 from fedlap.simulation.scenario.plan import JOB_ID, create_job_descriptor, get_client_id
-from fedlap.training.chats import read_chats
+from fedlap.training.chats.files import read_chats
 
 if TYPE_CHECKING:
     from fedlap.training.timing import StepSample
-    from fedlap.training.trainer import TransformersTrainer
+    from fedlap.training.trainer import ChatTrainer
 
 # Steps vary by about a sixth, so the mean of this many has an error of 1 to 2%.
 _MIN_SAMPLE_COUNT = 120
 _WHOLE_FLEET = "all-phones"
 _SOLO_BLOCK_COUNT = 3
 
-_trainer: "TransformersTrainer"
+_trainer: "ChatTrainer"
 
 
 def split_chats(scenario: Scenario, run: RunDirectory) -> None:
@@ -100,10 +100,10 @@ def measure_train_seconds(
 def _load_trainer(job: JobDescriptor, model: ImportedModel, run: RunDirectory, asset_directory: Path) -> int:
     """Create the trainer of this process, and return its number of examples."""
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
-    from fedlap.training.trainer import TransformersTrainer
+    from fedlap.training.trainer import ChatTrainer
 
     global _trainer
-    _trainer = TransformersTrainer(run.get_chat_path(_WHOLE_FLEET))
+    _trainer = ChatTrainer(run.get_chat_path(_WHOLE_FLEET))
     block_paths = [run.initial_blob_directory / digest for digest in model.block_digests]
     return _trainer.load_model(job, asset_directory, lambda block: np.fromfile(block_paths[block], np.uint16))
 
@@ -124,7 +124,7 @@ def evaluate_models(scenario: Scenario, run: RunDirectory) -> tuple[float | None
     """Return the held-out loss of the two exported versions."""
     if scenario.data.eval is None or not run.model_directory.exists():
         return None, None
-    from fedlap.training.evaluation import compute_held_out_loss
+    from fedlap.training.evaluation.models import compute_held_out_loss
 
     initial_loss, final_loss = (
         compute_held_out_loss(directory, Path(scenario.data.eval), scenario.create_job_spec().max_length)

@@ -6,11 +6,11 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedlap.training.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
-from fedlap.training.chats import ChatFile
-from fedlap.training.examples import Example, create_example
-from fedlap.training.held_out import list_held_out_replies
-from fedlap.training.isolated_encoder import IsolatedEncoder
+from fedlap.training.chats.files import ChatFile
+from fedlap.training.chats.held_out import list_held_out_replies
+from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
+from fedlap.training.encoding.examples import Example, create_example
+from fedlap.training.encoding.isolated_encoder import IsolatedEncoder
 
 # At most 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
 _MAX_CACHED_TOKENS = 2**20

@@ -13,21 +13,21 @@ from fedlap.model.tensor_file import StoredTensor
 from fedlap.protocol.errors import FedlapError, InvalidInputError, describe_error
 from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.storage.scratch import open_scratch_directory
-from fedlap.training.causal_model import (
+from fedlap.training.chats.formats import Chat
+from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.encoding.tokenizer import require_same_tokens
+from fedlap.training.pytorch.causal_model import (
     limit_max_length,
     list_eos_token_ids,
     load_encoder,
     read_generation_settings,
 )
-from fedlap.training.chat_formats import Chat
-from fedlap.training.examples import Example, ExampleEncoder
-from fedlap.training.sensitivity import measure_sensitivity
-from fedlap.training.stored_model import StoredModel, TensorData, map_tensors
-from fedlap.training.streaming.weights import StreamedWeight
-from fedlap.training.tensor_names import TensorNames, resolve_tensor_names
-from fedlap.training.threads import limit_threads_to_idle_cores
-from fedlap.training.tokenizer import require_same_tokens
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.pytorch.sensitivity import measure_sensitivity
+from fedlap.training.pytorch.stored_model import StoredModel, TensorData, map_tensors
+from fedlap.training.pytorch.streaming.weights import StreamedWeight
+from fedlap.training.pytorch.tensor_names import TensorNames, resolve_tensor_names
+from fedlap.training.pytorch.threads import limit_threads_to_idle_cores
+from fedlap.training.pytorch.working_copy import WorkingCopy
 
 _TRIAL_LENGTH = 16
 _SENSITIVITY_LENGTH = 64

@@ -12,7 +12,7 @@ from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.job import RELATIVE_LEARNING_RATE, JobDescriptor
 from fedlap.storage.durable import SECRET_FILE_MODE, replace_file
-from fedlap.training.examples import Example
+from fedlap.training.encoding.examples import Example
 
 logger = logging.getLogger(__name__)
 

@@ -11,7 +11,7 @@ import torch
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import MIN_BUDGET_SHARE, count_step_tokens
-from fedlap.training.loss import MAX_PASS_TOKENS
+from fedlap.training.pytorch.loss import MAX_PASS_TOKENS
 
 MIN_STEP_TOKENS = 8
 # A step that starts at a round's end may be this many steps longer, so that a typical chat is not cut.

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import torch
 
-from fedlap.training.trainer import TransformersTrainer
+from fedlap.training.trainer import ChatTrainer
 
 
 class StepSample(NamedTuple):
@@ -15,7 +15,7 @@ class StepSample(NamedTuple):
     token_count: int
 
 
-def sample_steps(trainer: TransformersTrainer, blocks: Iterable[int], seed: int) -> list[StepSample]:
+def sample_steps(trainer: ChatTrainer, blocks: Iterable[int], seed: int) -> list[StepSample]:
     """Time one step for each of `blocks`, after one of warm-up, on one thread."""
     thread_count, samples = torch.get_num_threads(), []
     torch.set_num_threads(1)

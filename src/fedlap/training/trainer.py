@@ -20,21 +20,21 @@ from fedlap.model.gguf.checkpoint import list_frozen_tensors
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_step_tokens
-from fedlap.training.causal_model import (
+from fedlap.training.chats.files import ChatFile
+from fedlap.training.dataset import ClientDataset
+from fedlap.training.encoding.examples import Example
+from fedlap.training.encoding.isolated_encoder import IsolatedEncoder
+from fedlap.training.memorisation import MemorisationGuard
+from fedlap.training.pytorch.causal_model import (
     choose_compute_dtype,
     list_eos_token_ids,
     load_encoder,
     read_generation_settings,
 )
-from fedlap.training.chats import ChatFile
-from fedlap.training.dataset import ClientDataset
-from fedlap.training.examples import Example
-from fedlap.training.isolated_encoder import IsolatedEncoder
-from fedlap.training.memorisation import MemorisationGuard
+from fedlap.training.pytorch.stored_model import StoredModel, map_tensors, split_block
+from fedlap.training.pytorch.working_copy import WorkingCopy
 from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter
-from fedlap.training.stored_model import StoredModel, map_tensors, split_block
 from fedlap.training.update_rules import UpdateRule, create_update_rule
-from fedlap.training.working_copy import WorkingCopy
 
 # On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
 _MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
@@ -57,7 +57,7 @@ class _Round:
     """In training order, each from before its own step."""
 
 
-class TransformersTrainer:
+class ChatTrainer:
     """Trains the job's stripes of one decoder layer at a time, on a chat file's assistant tokens.
 
     Revisions and file mappings are not copied: their large tensors are read, and verified, at every use.

@@ -7,8 +7,8 @@ import torch
 
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import STRIPE_COUNT
-from fedlap.training.stored_model import StoredModel
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.pytorch.stored_model import StoredModel
+from fedlap.training.pytorch.working_copy import WorkingCopy
 
 # Above this server rate times trained share, a step overshoots unless local steps correct it.
 _MAX_STATIC_BLOCK_RATE = 0.25

@@ -23,7 +23,7 @@ from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 
 
 class _SlowedTrainer:
-    """Forwards to a TransformersTrainer, and takes `slowdown` times as long for each step."""
+    """Forwards to a ChatTrainer, and takes `slowdown` times as long for each step."""
 
     def __init__(self, trainer: Any, slowdown: float) -> None:
         self._trainer, self._slowdown = trainer, slowdown

@@ -32,10 +32,10 @@ def create_phones(spec: WorkerSpec, writer: HistoryWriter) -> dict[str, Phone]:
     devices: list[Device]
     if any(phone.chat_path for phone in spec.phones):
         # Only these workers pay for the import of PyTorch.
-        from fedlap.training.trainer import TransformersTrainer
+        from fedlap.training.trainer import ChatTrainer
 
         devices = [
-            TrainingDevice(spec, phone, functools.partial(TransformersTrainer, Path(str(phone.chat_path))))
+            TrainingDevice(spec, phone, functools.partial(ChatTrainer, Path(str(phone.chat_path))))
             for phone in spec.phones
         ]
     else:

@@ -14,10 +14,10 @@ import numpy as np
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.wording import format_count
-from fedlap.training.chat_formats import Chat, parse_chat
-from fedlap.training.chat_lines import enumerate_lines, is_truncated_record, open_lines, strip_line
-from fedlap.training.held_out import list_held_out_replies
-from fedlap.training.record_fields import quote_name
+from fedlap.training.chats.formats import Chat, parse_chat
+from fedlap.training.chats.held_out import list_held_out_replies
+from fedlap.training.chats.lines import enumerate_lines, is_truncated_record, open_lines, strip_line
+from fedlap.training.chats.record_fields import quote_name
 
 logger = logging.getLogger(__name__)
 

@@ -20,28 +20,28 @@ from fedlap.model.tensor_file import StoredTensor
 from fedlap.model.value_sources import OffsetValues, ValueSource
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BlockLayout
-from fedlap.training.causal_model import load_causal_model
-from fedlap.training.examples import Example
-from fedlap.training.loss import (
+from fedlap.training.encoding.examples import Example
+from fedlap.training.pytorch.causal_model import load_causal_model
+from fedlap.training.pytorch.loss import (
     MAX_LOGIT_BYTES,
     MAX_PASS_TOKENS,
     compute_loss_sums,
     compute_mean_loss,
     group_examples,
 )
-from fedlap.training.streaming.activations import limit_activations
-from fedlap.training.streaming.heap import HeapTrimmer
-from fedlap.training.streaming.selective_scan import replace_selective_scan
-from fedlap.training.streaming.tiles import Tile, release_pages
-from fedlap.training.streaming.weights import (
+from fedlap.training.pytorch.streaming.activations import limit_activations
+from fedlap.training.pytorch.streaming.heap import HeapTrimmer
+from fedlap.training.pytorch.streaming.selective_scan import replace_selective_scan
+from fedlap.training.pytorch.streaming.tiles import Tile, release_pages
+from fedlap.training.pytorch.streaming.weights import (
     StreamedWeight,
     WeightStream,
     create_tiles,
     supports_streaming,
     view_as_tensor,
 )
-from fedlap.training.tensor_names import resolve_tensor_names
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.pytorch.tensor_names import resolve_tensor_names
+from fedlap.training.pytorch.working_copy import WorkingCopy
 
 # A model of at most this size in the compute dtype is copied whole.
 MAX_RESIDENT_MODEL_BYTES = 0.6e9

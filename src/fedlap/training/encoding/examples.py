@@ -8,8 +8,8 @@ from functools import cached_property
 import numpy as np
 import torch
 
-from fedlap.training.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder, Window, split_into_windows
-from fedlap.training.chat_formats import Chat
+from fedlap.training.chats.formats import Chat
+from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder, Window, split_into_windows
 
 
 @dataclass(frozen=True, repr=False, eq=False)

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.chats import read_chats
-from fedlap.training.drift import Baseline
-from fedlap.training.evaluation import choose_max_length, create_baseline, evaluate_model
-from fedlap.training.general_prompts import read_prompts
+from fedlap.training.chats.files import read_chats
+from fedlap.training.evaluation.drift import Baseline
+from fedlap.training.evaluation.general_prompts import read_prompts
+from fedlap.training.evaluation.models import choose_max_length, create_baseline, evaluate_model
 
 
 @dataclass(frozen=True)

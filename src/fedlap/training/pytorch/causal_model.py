@@ -12,9 +12,9 @@ import transformers
 from fedlap.model.assets import GENERATION_CONFIG_FILE_NAME, read_json_object
 from fedlap.protocol.errors import InvalidInputError, describe_error
 from fedlap.protocol.layout import BlockDtype
-from fedlap.training.examples import ExampleEncoder
-from fedlap.training.templates import ChatTemplate
-from fedlap.training.tokenizer import load_tokenizer
+from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.templates import ChatTemplate
+from fedlap.training.encoding.tokenizer import load_tokenizer
 
 # from_pretrained patches shared classes while it runs: concurrent calls lose the tied weights.
 loading_lock = threading.Lock()

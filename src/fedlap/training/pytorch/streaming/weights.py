@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from torch.utils._pytree import tree_map_only
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.streaming.tiles import WORD_BYTES, Tile, TileReader
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.pytorch.streaming.tiles import WORD_BYTES, Tile, TileReader
+from fedlap.training.pytorch.working_copy import WorkingCopy
 
 _TILE_BYTES = 16 * 2**20
 _EXPERT_ROW_MULTIPLE = 32

@@ -6,9 +6,9 @@ from typing import Any
 
 import torch
 
-from fedlap.training.examples import Example, ExampleEncoder
-from fedlap.training.generation import generate_replies
-from fedlap.training.loss import compute_target_logits
+from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.evaluation.generation import generate_replies
+from fedlap.training.pytorch.loss import compute_target_logits
 
 # The other tokens count as one outcome, so the baseline model need not stay in memory.
 # The result is a lower bound; journal/forgetting.md compares it with the exact divergence.

@@ -15,9 +15,9 @@ from functools import reduce
 from typing import Any
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.chat_formats import Message
-from fedlap.training.dialects import Dialect, decode_arguments, iterate_dialects
-from fedlap.training.record_fields import is_sentence, iterate_leaves, quote_name
+from fedlap.training.chats.formats import Message
+from fedlap.training.chats.record_fields import is_sentence, iterate_leaves, quote_name
+from fedlap.training.encoding.dialects import Dialect, decode_arguments, iterate_dialects
 
 _MARKER, _PROBE_TEXT = "fedlapMarker7f3a", "fedlapProbe7f3a"
 _THINK_START, _THINK_END = "<think>", "</think>"

@@ -25,11 +25,11 @@ from typing import Any
 import psutil
 
 from fedlap.client.trainer import CallCancelledError
-from fedlap.training.chat_encoder import ChatEncoder, Window
-from fedlap.training.chat_formats import Chat
-from fedlap.training.chats import SkippedReplies
-from fedlap.training.templates import ChatTemplate
-from fedlap.training.tokenizer import load_tokenizer
+from fedlap.training.chats.files import SkippedReplies
+from fedlap.training.chats.formats import Chat
+from fedlap.training.encoding.chat_encoder import ChatEncoder, Window
+from fedlap.training.encoding.templates import ChatTemplate
+from fedlap.training.encoding.tokenizer import load_tokenizer
 
 MAX_ENCODING_BYTES = 2**30
 """The address space that the child process may add to that of the loaded tokenizer."""

@@ -7,7 +7,7 @@ from dataclasses import replace
 import msgspec
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.chat_formats import Chat
+from fedlap.training.chats.formats import Chat
 
 HELD_OUT_INTERVAL = 10
 """One chat in this many is held out."""

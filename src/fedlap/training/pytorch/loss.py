@@ -8,7 +8,7 @@ from typing import Any
 
 import torch
 
-from fedlap.training.examples import Example
+from fedlap.training.encoding.examples import Example
 
 # Matrix products reach their peak rate below this size; larger passes only need more memory.
 MAX_PASS_TOKENS = 512

@@ -11,9 +11,9 @@ import torch
 from torch.autograd.graph import saved_tensors_hooks
 from torch.utils._pytree import tree_leaves
 
-from fedlap.training.loss import replace_forward
-from fedlap.training.streaming.heap import HeapTrimmer
-from fedlap.training.streaming.weights import LinearCache, StreamedWeight, WeightStream
+from fedlap.training.pytorch.loss import replace_forward
+from fedlap.training.pytorch.streaming.heap import HeapTrimmer
+from fedlap.training.pytorch.streaming.weights import LinearCache, StreamedWeight, WeightStream
 
 
 def _list_tensors(tree: object) -> list[torch.Tensor]:

@@ -13,16 +13,16 @@ import torch
 
 from fedlap.model.provenance import PROVENANCE_FILE_NAME, read_provenance
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.causal_model import load_causal_model, load_encoder
-from fedlap.training.chat_formats import Chat
-from fedlap.training.chats import read_chats
-from fedlap.training.drift import Baseline, compute_divergences, record_baseline
-from fedlap.training.examples import ExampleEncoder
-from fedlap.training.generation import decode_reply, generate_replies
-from fedlap.training.loss import compute_total_loss
-from fedlap.training.streaming.weights import apply_weight
-from fedlap.training.templates import UnsupportedReplyError
-from fedlap.training.threads import limit_threads_to_idle_cores
+from fedlap.training.chats.files import read_chats
+from fedlap.training.chats.formats import Chat
+from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.templates import UnsupportedReplyError
+from fedlap.training.evaluation.drift import Baseline, compute_divergences, record_baseline
+from fedlap.training.evaluation.generation import decode_reply, generate_replies
+from fedlap.training.pytorch.causal_model import load_causal_model, load_encoder
+from fedlap.training.pytorch.loss import compute_total_loss
+from fedlap.training.pytorch.streaming.weights import apply_weight
+from fedlap.training.pytorch.threads import limit_threads_to_idle_cores
 
 _DEFAULT_MAX_LENGTH = 512
 

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.training.chat_formats import SYSTEM_ROLES, Chat, Message
-from fedlap.training.chats import SkippedReplies
-from fedlap.training.templates import ChatTemplate, RenderedReply, UnsupportedReplyError
+from fedlap.training.chats.files import SkippedReplies
+from fedlap.training.chats.formats import SYSTEM_ROLES, Chat, Message
+from fedlap.training.encoding.templates import ChatTemplate, RenderedReply, UnsupportedReplyError
 
 SEGMENT_REPLY_COUNT = 16
 """A chat is tokenised in segments of this many replies, so that the cost is linear in its length."""

@@ -8,8 +8,8 @@ from typing import Any
 import torch
 
 from fedlap.protocol.errors import InvalidInputError, describe_error
-from fedlap.training.causal_model import limit_max_length
-from fedlap.training.examples import Example, ExampleEncoder
+from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.pytorch.causal_model import limit_max_length
 
 _MAX_REPLY_TOKENS = 48
 _MAX_PROMPT_TOKENS = 512

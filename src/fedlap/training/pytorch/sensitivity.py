@@ -11,10 +11,10 @@ import numpy as np
 import torch
 
 from fedlap.protocol.layout import RATE_FACTOR_EXPONENT
-from fedlap.training.examples import Example, ExampleEncoder
-from fedlap.training.general_prompts import GENERAL_PROMPTS
-from fedlap.training.stored_model import StoredModel
-from fedlap.training.working_copy import WorkingCopy
+from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS
+from fedlap.training.pytorch.stored_model import StoredModel
+from fedlap.training.pytorch.working_copy import WorkingCopy
 
 _PASS_COUNT = 4
 

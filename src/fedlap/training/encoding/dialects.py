@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
-from fedlap.training.chat_formats import SYSTEM_ROLES, Message
+from fedlap.training.chats.formats import SYSTEM_ROLES, Message
 
 # Mistral's templates accept no other length.
 _CALL_ID_LENGTH = 9

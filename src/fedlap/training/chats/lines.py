@@ -13,7 +13,7 @@ from typing import BinaryIO
 import msgspec
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.training.record_fields import DIALOGUE_NAMES
+from fedlap.training.chats.record_fields import DIALOGUE_NAMES
 
 _PREFIX_BYTES = 4096
 # The json module counts the preceding lines for every error, so the cost of errors is quadratic.

@@ -19,7 +19,7 @@ from transformers.core_model_loading import (
 )
 
 from fedlap.protocol.errors import InvalidInputError, describe_error
-from fedlap.training.causal_model import get_model_class, load_config, loading_lock
+from fedlap.training.pytorch.causal_model import get_model_class, load_config, loading_lock
 
 # The conversions that keep every stored tensor contiguous in the parameter, as (operation, dimension).
 _CONTIGUOUS_CONVERSIONS = (

@@ -10,7 +10,13 @@ from typing import Any
 
 import msgspec
 
-from fedlap.training.record_fields import DECODER, Fields, iterate_leaves, quote_name, restore_number_texts
+from fedlap.training.chats.record_fields import (
+    DECODER,
+    Fields,
+    iterate_leaves,
+    quote_name,
+    restore_number_texts,
+)
 
 Message = dict[str, Any]
 """`role` and `content`, and if present `tool_calls`, `tool_call_id`, `name` and `reasoning_content`."""

@@ -1,0 +1,1 @@
+"""Chat files: their formats, their index and the held-out split."""

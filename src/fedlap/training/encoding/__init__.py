@@ -1,0 +1,1 @@
+"""Conversion of chats to token ids and training targets. It does not import PyTorch."""

@@ -1,0 +1,1 @@
+"""The operator's evaluation of model directories: loss, drift and sample replies."""

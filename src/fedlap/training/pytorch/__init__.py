@@ -1,0 +1,1 @@
+"""The PyTorch back end, which trains any decoder-only Transformers model."""
