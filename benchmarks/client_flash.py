@@ -26,6 +26,7 @@ from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.client.interfaces import StoredJob
 from fedlap.client.state import operations as ops
 from fedlap.client.state.evaluations import Evaluations
+from fedlap.client.state.inactive_jobs import InactiveJobs
 from fedlap.client.state.model_sync import ModelSync, SyncTarget
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.client.store.disk_store import DiskStore
@@ -111,7 +112,7 @@ class Phone:
         self._revisions = []
         """The trainer keeps these open."""
         await self._store.create_chain(self._store.add_blob([self._service.chain.descriptor_bytes]))
-        self._sync = ModelSync(StoredJob(self._service.chain), (), lambda event: None)
+        self._sync = ModelSync(StoredJob(self._service.chain), (), InactiveJobs(), lambda event: None)
 
     async def install_latest_version(self):
         chain, store, sync = self._service.chain, self._store, self._sync

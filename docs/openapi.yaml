@@ -309,6 +309,10 @@ components:
           - {type: 'null'}
           default: null
         is_refusal_deferred: {type: boolean, default: false}
+        open_job_ids:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+          default: []
         message:
           anyOf:
           - {type: string}

@@ -56,6 +56,10 @@ def copy_chain(chain: ManifestChain, latest_version: int) -> ManifestChain:
     return copy
 
 
+def _get_update_key(update):
+    return update.round if update.job_id == "job" else (update.job_id, update.round)
+
+
 class Driver:
     """Completes every operation at once, except those of `manual_types`, which the test ends."""
 
@@ -69,6 +73,7 @@ class Driver:
         self.stored_job = StoredJob(chain, installed_version)
         self.record = ClientRecord()
         self.updates = {}
+        self.inactive_jobs = {}
         self.example_count = 10
         self.history = []
         """All actions."""
@@ -81,7 +86,9 @@ class Driver:
         return self
 
     def feed(self, event: ops.Input) -> None:
-        snapshot = ops.Snapshot(self.now, frozenset(self.blobs), task_end_time=self.task_end_time)
+        snapshot = ops.Snapshot(
+            self.now, frozenset(self.blobs), unix_time=self.now, task_end_time=self.task_end_time
+        )
         for action in self.machine.handle(event, snapshot):
             self.history.append(action)
             if isinstance(action, ops.Start):
@@ -171,7 +178,12 @@ class Driver:
             case ops.SaveRecord():
                 self.record = operation.record
             case ops.SaveJob():
+                self.inactive_jobs[self.stored_job.chain.descriptor_digest] = self.stored_job
+                self.inactive_jobs.pop(operation.job.chain.descriptor_digest, None)
                 self.stored_job = operation.job
+            case ops.OpenChain() if operation.descriptor_digest in self.inactive_jobs.keys() & self.blobs:
+                self._perform(ops.SaveJob(self.inactive_jobs[operation.descriptor_digest]))
+                return self._perform(ops.LoadState())[0]
             case ops.OpenChain() if operation.descriptor_digest in self.blobs:
                 return StoredJob(copy_chain(self.chain, -1))
             case ops.FetchBlob():
@@ -183,9 +195,9 @@ class Driver:
             case ops.LoadUpdates():
                 return list(self.updates.values())
             case ops.SaveUpdate():
-                return self.updates.setdefault(operation.update.round, operation.update)
+                return self.updates.setdefault(_get_update_key(operation.update), operation.update)
             case ops.DeleteUpdate():
-                del self.updates[operation.update.round]
+                del self.updates[_get_update_key(operation.update)]
             case ops.LoadModel() | ops.CountExamples():
                 return self.example_count
             case ops.WriteBlock():

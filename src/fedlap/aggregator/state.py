@@ -83,6 +83,9 @@ class AggregatorState:
     def has_job_ended(self, job_id: str) -> bool:
         return job_id in self._ended_job_ids
 
+    def is_job_open(self, job_id: str) -> bool:
+        return job_id in self._viewed_job_ids and not self.has_job_ended(job_id)
+
     def get_status(self, cursors: Mapping[str, Mapping[int, int]]) -> AggregatorStatus:
         jobs = {}
         for job_id, session in self.sessions.items():

@@ -134,6 +134,9 @@ class Executor:
                 job = None if operation.is_new else await store.load_job()
                 if job is not None and job.chain.descriptor_digest == digest:
                     return job
+                if not operation.is_new and (job := await store.load_inactive_job(digest)):
+                    await store.save_job(job)
+                    return job
                 return StoredJob(await store.create_chain(digest))
             case ops.SaveJob(job=job):
                 await reach_step("install.blocks_durable", job.installed_version)

@@ -24,6 +24,9 @@ from fedlap.protocol.privacy import STRIPE_COUNT, RoundRanges
 UNKNOWN_COST = sys.float_info.max
 """The spent_cost of a ledger that was lost. It leaves no budget in any job."""
 
+# After this time a client tries a declined job again, because its chats or its policy may have changed.
+_DECLINE_SECONDS = 3600.0
+
 DownloadKind = Literal["blob", "patch", "jump", "stripes", "full", "raw"]
 
 
@@ -133,6 +136,29 @@ class PrivacyLedger(Message, frozen=True):
     """By descriptor digest."""
 
 
+class InactiveJob(Message, frozen=True):
+    """A job that the client has left for another, and may return to."""
+
+    job_id: str
+    descriptor_digest: Digest
+    blob_digests: frozenset[Digest] = frozenset()
+    stale_blocks: frozenset[Count] = frozenset()
+    contributed_rounds: Count = 0
+    declined_unix_time: float | None = None
+    """When the client left, if it refused the job or had no examples for it."""
+
+    def is_declined(self, unix_time: float) -> bool:
+        declined_at = self.declined_unix_time
+        return declined_at is not None and abs(unix_time - declined_at) < _DECLINE_SECONDS
+
+
+class NextCheckIn(Message, frozen=True):
+    service_url: str
+    """A coordinator's URL, which identifies the service."""
+    unix_time: float
+    interval_seconds: float
+
+
 class ClientRecord(Message, frozen=True):
     """What a client must remember across restarts, apart from its model."""
 
@@ -151,6 +177,9 @@ class ClientRecord(Message, frozen=True):
     """Of the last credential that the key holders refused after its expiry."""
     check_in_route: tuple[str, str] | None = None
     """A coordinator's URL, which identifies the service, and the server to ask first after a start."""
+    next_check_in: NextCheckIn | None = None
+    """An uninvited client sends no request before it."""
+    inactive_jobs: tuple[InactiveJob, ...] = ()
 
 
 class ModelStore(Protocol):
@@ -158,6 +187,9 @@ class ModelStore(Protocol):
 
     async def load_job(self) -> StoredJob | None:
         """Return the record of the last save_job. Called once, before every other method."""
+
+    async def load_inactive_job(self, descriptor_digest: str) -> StoredJob | None:
+        """Return the last record of a job that another has replaced. Deleting its descriptor deletes it."""
 
     async def save_job(self, job: StoredJob) -> None:
         """Replace the job record atomically and durably. This installs job.installed_version."""

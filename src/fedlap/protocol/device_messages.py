@@ -220,6 +220,8 @@ class CheckInReply(Message, frozen=True):
     """The descriptor of the job that the request refuses, unless that job has ended."""
     is_refusal_deferred: bool = False
     """The request reports a spent budget, but a round that the client has paid for is not committed."""
+    open_job_ids: tuple[Identifier, ...] = ()
+    """Those of the request's job_id and other_job_rounds that have not ended. The others can be deleted."""
     message: str | None = None
     """Why the service can never invite this client: the request has another format_version."""
 

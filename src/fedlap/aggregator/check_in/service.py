@@ -31,7 +31,7 @@ from fedlap.security.signed_urls import create_cdn_access
 from fedlap.transport.access import PACER_KEY
 from fedlap.transport.server import create_response, get_identity, read_body
 
-_MAX_CHECK_IN_SIZE_BYTES = 8192
+_MAX_CHECK_IN_SIZE_BYTES = 16384
 _DECISION_TIMEOUT_SECONDS = 0.75
 # Without an exchange for this many stall timeouts, this aggregator may be the one that is cut off.
 _LEADER_TIMEOUT_STALL_TIMEOUTS = 2
@@ -270,9 +270,10 @@ class CheckInService:
         with self._admission.admit_request(client_id := identity.subject):
             body = await read_body(request, _MAX_CHECK_IN_SIZE_BYTES)
             if (reply := self.format_gate.find_refusal(client_id, body)) is None:
-                reply = await self.answer_check_in(
-                    client_id, identity.token_id, decode_message(body, CheckIn)
-                )
+                check_in = decode_message(body, CheckIn)
+                reply = await self.answer_check_in(client_id, identity.token_id, check_in)
+                job_ids = filter(None, (check_in.job_id, *check_in.other_job_rounds))
+                reply = replace(reply, open_job_ids=tuple(filter(self._state.is_job_open, job_ids)))
         if reply.job is not None and (view := self._state.view) and view.cdn:
             reply = replace(reply, cdn=create_cdn_access(view.cdn, authorised_unix_seconds))
         response = create_response(reply)

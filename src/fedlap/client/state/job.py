@@ -18,6 +18,7 @@ from fedlap.client.state import operations as ops
 from fedlap.client.state.assignments import Assignments
 from fedlap.client.state.compute import ComputePath
 from fedlap.client.state.evaluations import Evaluations
+from fedlap.client.state.inactive_jobs import InactiveJobs
 from fedlap.client.state.model_sync import ModelSync, SyncTarget
 from fedlap.client.state.pacing import Pacer, StepProgress
 from fedlap.client.state.privacy import PrivacyAccount
@@ -47,13 +48,15 @@ class JobState:
         stored_job: StoredJob,
         stale_blocks: Collection[int],
         privacy: PrivacyAccount,
+        inactive_jobs: InactiveJobs,
         report_event: events.Observer,
     ) -> None:
+        self._inactive_jobs = inactive_jobs
         self.chain = chain = stored_job.chain
         self.privacy = privacy
         self.scheme = create_scheme(chain.descriptor, chain.descriptor_digest)
         self.pacer = Pacer(chain.descriptor, self.scheme)
-        self.sync = ModelSync(stored_job, stale_blocks, report_event)
+        self.sync = ModelSync(stored_job, stale_blocks, inactive_jobs, report_event)
         self.compute = ComputePath(chain, report_event)
         self._evaluations = Evaluations(chain)
         self.announced_version = chain.latest_version
@@ -333,6 +336,7 @@ class JobState:
             if update.job_id == job_id
             else Upload(update.round, ops.DeleteUpdate(update))
             for update in updates
+            if update.job_id not in self._inactive_jobs
         ]
 
     def _find_discard_reason(self, round_number: int, result: TrainedRound) -> events.DiscardReason | None:

@@ -8,6 +8,7 @@ those with the running operations, and returns a Start or a Cancel for each diff
 
 import errno
 import logging
+import math
 from collections.abc import Sequence
 from typing import Literal
 
@@ -17,9 +18,11 @@ from fedlap.client import events
 from fedlap.client.interfaces import ClientRecord, Download, PrivacyLedger, StoredJob
 from fedlap.client.state import operations as ops
 from fedlap.client.state.check_ins import CheckIns, is_other_cluster
+from fedlap.client.state.idle_schedule import IdleSchedule
+from fedlap.client.state.inactive_jobs import InactiveJobs
 from fedlap.client.state.job import JobState
 from fedlap.client.state.privacy import PrivacyAccount, has_expired
-from fedlap.client.state.reports import create_check_in, has_urgent_report
+from fedlap.client.state.reports import create_check_in, describe_inactive_job, has_urgent_report
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
 from fedlap.protocol.encoding import compute_digest
@@ -35,6 +38,8 @@ Phase = Literal["loading", "idle", "awaiting_invitation", "opening", "participat
 _MAX_DESCRIPTOR_BYTES = 16 * 2**20
 _MIN_SLEEP_SECONDS = 0.05
 _DISK_FULL_RETRY_RANGE_SECONDS = (1.0, 600.0)
+# A client that another job invites first delivers its updates, for at most this many stall timeouts.
+_DELIVERY_STALL_TIMEOUTS = 8
 _AFTER_RECORD = (ops.SaveJob, ops.SaveUpdate, ops.DeleteUpdate)
 """Operations that start only once the record is durable, so that no crash leaves the record behind them."""
 
@@ -59,6 +64,11 @@ class ClientMachine:
         self._stop_after_job = stop_after_job
         self._suspension_seconds = suspension_seconds
         self._check_ins = CheckIns(coordinator_urls)
+        self._idle_schedule = IdleSchedule(coordinator_urls[0])
+        self._idle_event: events.IdleStarted | None = None
+        """It is reported once the record is durable, because the application may then end the client."""
+        self._inactive_jobs = InactiveJobs()
+        self._move_deadline = math.inf
         self._servers = ServerDirectory(client_id)
         self._operation: ops.Operation | None = ops.LoadState()
         """The operation of the phase."""
@@ -115,6 +125,9 @@ class ClientMachine:
                 self._saving = None
         self._advance(snapshot)
         self._reconcile_operations()
+        if self._idle_event is not None and self._saving is None:
+            self._report_event(self._idle_event)
+            self._idle_event = None
         actions, self._actions = self._actions, []
         return actions
 
@@ -127,6 +140,11 @@ class ClientMachine:
         if phase in ("leaving", "stopped"):
             self._servers.cancel_measurement()
         self.phase, self._operation, self._check_ins.operation = phase, operation, None
+        self._idle_event, self._move_deadline = None, math.inf
+
+    def _start_sleep(self, seconds: float) -> None:
+        self._enter_phase("idle", ops.Sleep(seconds) if seconds else None)
+        self._idle_event = events.IdleStarted(seconds)
 
     def _adopt_enrolment(self, enrolment: Enrolment, snapshot: ops.Snapshot) -> None:
         previous, self._enrolment = self._enrolment, enrolment
@@ -188,14 +206,27 @@ class ClientMachine:
         if (
             reply := self._check_ins.handle(ended, self._servers.aggregator_urls, head, self._servers.site)
         ) is None:
+            self._postpone_idle_check_in(ended, snapshot)
             return
+        self._idle_schedule.record_reply(reply, snapshot.unix_time)
+        self._inactive_jobs.retain_jobs(reply.open_job_ids)
         if is_other_cluster(reply.position, position):
             # Its jobs may have the stored job's id, or even its descriptor.
             self._enter_phase("awaiting_invitation")
             self.job, self._has_foreign_job = None, True
+            self._inactive_jobs.retain_jobs(())
         assert isinstance(ended.operation, ops.SendCheckIn)
         self._request, self._replied_at = ended.operation.request, snapshot.now
         self._handle_reply(reply, snapshot)
+
+    def _postpone_idle_check_in(self, failure: ops.Ended, snapshot: ops.Snapshot) -> None:
+        """An outage must not raise the request rate that the service has set. A redirect is followed."""
+        is_redirect = getattr(failure.error, "leader_url", None) is not None
+        if self.phase != "awaiting_invitation" or is_redirect or isinstance(failure.operation, ops.Sleep):
+            return
+        if seconds := self._idle_schedule.record_failure(snapshot.unix_time):
+            backoff = self._check_ins.operation
+            self._leave(snapshot, max(seconds, backoff.seconds if isinstance(backoff, ops.Sleep) else 0.0))
 
     def _handle_phase_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
         match self.phase, ended.operation:
@@ -206,6 +237,11 @@ class ClientMachine:
                 self._has_foreign_job = self._record.has_foreign_job
                 self._ending_digest = self._record.ending_digest
                 self._refused_credential_digest = self._record.refused_credential_digest
+                self._inactive_jobs = InactiveJobs(self._record.inactive_jobs)
+                self._idle_schedule.restore_check_in(self._record.next_check_in)
+                if seconds := self._idle_schedule.get_remaining_seconds(snapshot.unix_time):
+                    logger.info("the service has asked for the next check-in in %.0f s", seconds)
+                    self._start_sleep(seconds)
                 if stored_job is not None and not self._has_foreign_job:
                     self._open_job(stored_job, snapshot)
             case "opening", ops.OpenChain(descriptor_digest=digest):
@@ -230,10 +266,11 @@ class ClientMachine:
                 self._check_ins.reply = replace(self._check_ins.reply, is_invited=False)
                 self._operation = ops.CloseConnections()
             case "leaving", _:
-                self._enter_phase("idle", ops.Sleep(self._sleep_seconds) if self._sleep_seconds else None)
-                self._report_event(events.IdleStarted(self._sleep_seconds))
+                remaining_seconds = self._idle_schedule.get_remaining_seconds(snapshot.unix_time)
+                self._start_sleep(max(self._sleep_seconds, remaining_seconds))
 
     def _handle_reply(self, reply: CheckInReply, snapshot: ops.Snapshot) -> None:
+        delivery_deadline = snapshot.now + _DELIVERY_STALL_TIMEOUTS * self._servers.stall_timeout_seconds
         self._servers.apply_reply(reply)
         job, digest = self.job, reply.job.descriptor_digest if reply.job else None
         is_current_job = job is not None and digest in (None, job.chain.descriptor_digest)
@@ -242,19 +279,37 @@ class ClientMachine:
         if reply.job and not reply.job.is_finished and digest == self._completed_digest:
             self._completed_digest = None  # The restore that had ended the job has been undone.
         if digest is not None and not is_current_job:
-            self._replace_job(digest)
+            self._move_deadline = min(self._move_deadline, delivery_deadline)
+            if (
+                job
+                and self._is_open(job)
+                and job.has_undelivered_updates
+                and snapshot.now < self._move_deadline
+            ):
+                self._check_ins.reply = replace(reply, is_invited=False, job=None, assignments=())
+                job.apply_reply(self._check_ins.reply, self._request, self._replied_at)
+            else:
+                self._replace_job(digest, snapshot)
         elif job and (self.phase == "participating" or digest not in (None, self._completed_digest)):
             if self.phase != "participating":
                 self._enter_phase("participating")
+                self._inactive_jobs.pop_job(job.chain.descriptor.job_id)
                 job.start()
             self._operation = None
             job.apply_reply(reply, self._request, self._replied_at)
         else:
             self._finish_participation(snapshot)
 
-    def _replace_job(self, descriptor_digest: str) -> None:
-        if (job := self.job) is not None:
-            if self._stop_after_job and self._is_awaiting_end(job):
+    def _is_open(self, job: JobState) -> bool:
+        """Return whether `job` continues beside the job of the last reply."""
+        job_id, reply = job.chain.descriptor.job_id, self._check_ins.reply
+        return job_id in reply.open_job_ids and reply.job is not None and reply.job.job_id != job_id
+
+    def _replace_job(self, descriptor_digest: str, snapshot: ops.Snapshot) -> None:
+        if (job := self.job) is not None and self.phase != "opening":
+            if self._is_open(job):
+                self._inactive_jobs.add_job(describe_inactive_job(job, snapshot))
+            elif self._stop_after_job and self._is_awaiting_end(job):
                 job_id = job.chain.descriptor.job_id
                 message = f"another job replaced {job_id} before its final version was installed"
                 self._actions.append(ops.Exit(ConflictError(message)))
@@ -272,8 +327,13 @@ class ClientMachine:
         stale_blocks = {block for block, digest in enumerate(digests) if digest not in snapshot.blob_digests}
         if record.descriptor_digest == chain.descriptor_digest:
             stale_blocks |= record.stale_blocks
+        inactive_job = self._inactive_jobs.pop_job(chain.descriptor.job_id)
+        if inactive_job is not None and inactive_job.descriptor_digest == chain.descriptor_digest:
+            stale_blocks |= inactive_job.stale_blocks
         privacy = self._create_account(chain, record.ledger, snapshot)
-        self.job = JobState(self._client_id, stored_job, stale_blocks, privacy, self._report_event)
+        self.job = JobState(
+            self._client_id, stored_job, stale_blocks, privacy, self._inactive_jobs, self._report_event
+        )
 
     # New operations
 
@@ -352,6 +412,7 @@ class ClientMachine:
         request = CheckIn(is_invited=self.phase == "opening")
         if self.job is not None and self.phase != "opening":
             request = create_check_in(self.job, self._is_awaiting_end(self.job), snapshot)
+        request = self._inactive_jobs.complete_check_in(request, snapshot.unix_time)
         if self._suspension_seconds and request.pending_bytes != 0:
             return replace(request, suspension_seconds=self._suspension_seconds)
         return request
@@ -391,6 +452,8 @@ class ClientMachine:
             has_foreign_job=self._has_foreign_job,
             ending_digest=self._ending_digest,
             refused_credential_digest=self._refused_credential_digest,
+            next_check_in=self._idle_schedule.next_check_in,
+            inactive_jobs=self._inactive_jobs.jobs,
         )
         if job is not None:
             digest = job.chain.descriptor_digest if job.sync.stale_blocks else None

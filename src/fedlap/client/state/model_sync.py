@@ -14,6 +14,7 @@ from fedlap.client.state.catch_up import (
     plan_catch_up,
     plan_reference,
 )
+from fedlap.client.state.inactive_jobs import InactiveJobs
 from fedlap.client.state.operations import (
     DeleteBlobs,
     DeleteCorruptBlobs,
@@ -54,7 +55,14 @@ class SyncTarget:
 class ModelSync:
     """Runs one operation at a time, so that catch-up never competes with the base of the next round."""
 
-    def __init__(self, stored_job: StoredJob, stale_blocks: Collection[int], report_event: Observer) -> None:
+    def __init__(
+        self,
+        stored_job: StoredJob,
+        stale_blocks: Collection[int],
+        inactive_jobs: InactiveJobs,
+        report_event: Observer,
+    ) -> None:
+        self._inactive_jobs = inactive_jobs
         self.operation: Operation | None = None
         self.installed_version = stored_job.installed_version
         self.stale_blocks = frozenset(stale_blocks)
@@ -96,13 +104,24 @@ class ModelSync:
         return [plan for plan in plans if plan.download.block != target.deferred_block]
 
     def evict_blobs(self, stored: Set[str]) -> Set[str]:
-        """Return what a full disk should lose: the stale blocks, and the references until a restart."""
+        """Return what a full disk should lose: stale blocks, other jobs' models, and the references."""
         chain, self._keeps_references = self._chain, False
         stale = stored & {item.blocks[block] for block in self.stale_blocks for item in chain.manifests}
         installed = chain.manifests[self.installed_version].blocks if self.installed_version >= 0 else ()
         stale -= {digest for blocks in list_bases(chain) for digest in blocks if digest not in installed}
         revisions = stored & {digest for item in chain.manifests for digest in item.blocks}
+        revisions |= stored & {digest for job in self._inactive_jobs.jobs for digest in job.blob_digests}
+        self._inactive_jobs.drop_models()
         return stale | (revisions - list_required_blobs(chain, self.installed_version, stored))
+
+    def list_retained_blobs(self, stored: Set[str]) -> frozenset[str]:
+        """Return the blobs to keep while the client serves another job: one version, and its bases."""
+        chain, version = self._chain, self.installed_version
+        digests = list_required_blobs(chain, version, stored)
+        if version > 1:
+            digests -= set(chain.manifests[version - 1].blocks).difference(*list_bases(chain))
+            digests.update(chain.manifests[version].blocks)
+        return frozenset(digests & stored)
 
     def start_resync(self, reason: ResyncReason, blocks: Collection[int] = ()) -> None:
         """Download `blocks` in full. For any reason but "stale", verify the store first."""
@@ -192,6 +211,7 @@ class ModelSync:
             # Version 0 is also that of the next job on the same model.
             versions = (0, *target.reference_versions) if self._keeps_references else ()
             garbage = set(stored) - list_required_blobs(self._chain, self.installed_version, stored, versions)
+            garbage -= self._inactive_jobs.list_blob_digests()
             self._has_garbage = not garbage.isdisjoint(pinned_digests)
             if garbage := garbage.difference(pinned_digests):
                 return DeleteBlobs(garbage)

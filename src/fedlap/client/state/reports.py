@@ -2,6 +2,7 @@
 
 import math
 
+from fedlap.client.interfaces import InactiveJob
 from fedlap.client.state import operations as ops
 from fedlap.client.state.job import JobState
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
@@ -39,6 +40,18 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
         finished_pace=pacer.finished_pace,
         upload_bytes_per_second=pacer.upload_rate.bytes_per_second,
         download_bytes_per_second=pacer.download_rate.bytes_per_second,
+    )
+
+
+def describe_inactive_job(job: JobState, snapshot: ops.Snapshot) -> InactiveJob:
+    is_declined = job.privacy.violation or create_check_in(job, False, snapshot).is_job_declined
+    return InactiveJob(
+        job.chain.descriptor.job_id,
+        job.chain.descriptor_digest,
+        job.sync.list_retained_blobs(snapshot.blob_digests),
+        job.sync.stale_blocks,
+        job.contributed_rounds,
+        snapshot.unix_time if is_declined else None,
     )
 
 

@@ -6,6 +6,7 @@
     blobs/     the base, assets, the descriptor, and revisions of a job that trains every value; by digest
     values/    the trained values of other revisions
     .fedlap/seed  a link to the GGUF file of `client seed`
+    .fedlap/jobs/ the last job.json of each job that another has replaced, by descriptor digest
     manifests/ the verified manifests, by digest
     download/  the unfinished download
     updates/   updates whose round is open
@@ -18,7 +19,7 @@ import asyncio
 import contextlib
 import logging
 import os
-from collections.abc import Callable, Collection, Iterable, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -89,6 +90,7 @@ class DiskStore:
         self._directory = directory
         self._manifests = BlobStore(directory / "manifests")
         self._updates = UpdateDirectory(directory / "updates")
+        self._inactive_directory = directory / ".fedlap/jobs"
         self._saved_manifest_digests: set[str] = set()
         self._sink: FileSink | None = None
         self._executor = ThreadPoolExecutor(1, "fedlap-store")
@@ -114,6 +116,9 @@ class DiskStore:
     async def load_job(self) -> StoredJob | None:
         return await self.run_in_order(self._read_job)
 
+    async def load_inactive_job(self, descriptor_digest: str) -> StoredJob | None:
+        return await self.run_in_order(self._read_job_file, self._inactive_directory / descriptor_digest)
+
     async def save_job(self, job: StoredJob) -> None:
         await self.run_in_order(self._write_job, job, list(job.chain.digests))
 
@@ -135,7 +140,7 @@ class DiskStore:
 
     async def delete_blobs(self, digests: Collection[str]) -> None:
         if digests:
-            await self.run_in_order(self._files.delete_blobs, frozenset(digests))
+            await self.run_in_order(self._delete_blobs, frozenset(digests))
 
     async def open_download(self, download: Download) -> FileSink:
         # Also waits for a `finish` whose caller was cancelled.
@@ -169,6 +174,12 @@ class DiskStore:
         for asset in assets:
             (directory / asset.file_name).symlink_to(blob_directory / asset.digest)
         return directory
+
+    def _delete_blobs(self, digests: Set[str]) -> None:
+        for path in self._inactive_directory.glob("*"):
+            if path.name in digests:
+                path.unlink()
+        self._files.delete_blobs(digests)
 
     def _open_sink(self, download: Download) -> FileSink:
         if self._sink is None or self._sink.download != download:
@@ -220,7 +231,13 @@ class DiskStore:
         with contextlib.suppress(NotFoundError, IntegrityError):
             download, _ = read_checked_file(self._directory / "download/download.json", Download)
             self._sink = FileSink(self._files, self.run_in_order, download, self._directory / "download/body")
-        if not (path := self._directory / "job.json").exists():
+        if job := self._read_job_file(self._directory / "job.json"):
+            self._saved_manifest_digests = set(job.chain.digests)
+            self._mark_superseded_revisions(job)
+        return job
+
+    def _read_job_file(self, path: Path) -> StoredJob | None:
+        if not path.exists():
             return None
         try:
             record, _ = read_checked_file(path, _JobRecord)
@@ -228,10 +245,9 @@ class DiskStore:
         except FedlapError as error:
             logger.warning("the stored job is unreadable, so its manifests are fetched again: %s", error)
             return None
-        self._saved_manifest_digests = set(chain.digests)
-        job = StoredJob(chain, min(record.installed_version, chain.latest_version), record.contributed_rounds)
-        self._mark_superseded_revisions(job)
-        return job
+        return StoredJob(
+            chain, min(record.installed_version, chain.latest_version), record.contributed_rounds
+        )
 
     def _mark_superseded_revisions(self, job: StoredJob) -> None:
         """The installed version's parent can still be the base version of a round."""
@@ -249,16 +265,37 @@ class DiskStore:
 
     def _read_chain(self, record: _JobRecord) -> ManifestChain:
         chain = self._open_chain(record.descriptor_digest)
-        encoded_manifests, digest = [], record.manifest_digest
-        while digest != chain.descriptor_digest:
-            encoded_manifests.append(self._manifests.read_blob(digest))
-            digest = decode_message(encoded_manifests[-1], Manifest).parent
-        for encoded_manifest in reversed(encoded_manifests):
+        for _, encoded_manifest in reversed(list(self._iterate_manifests(record))):
             chain.append_manifest(encoded_manifest)
         return chain
 
+    def _iterate_manifests(self, record: _JobRecord) -> Iterator[tuple[str, bytes]]:
+        """Yield each digest and manifest, the newest first."""
+        digest = record.manifest_digest
+        while digest != record.descriptor_digest:
+            yield digest, (data := self._manifests.read_blob(digest))
+            digest = decode_message(data, Manifest).parent
+
+    def _deactivate_job(self) -> None:
+        with contextlib.suppress(NotFoundError, IntegrityError):
+            record, _ = read_checked_file(self._directory / "job.json", _JobRecord)
+            if record.descriptor_digest in self._files.digests:
+                self._inactive_directory.mkdir(parents=True, exist_ok=True)
+                path = self._inactive_directory / record.descriptor_digest
+                write_file_durably(path, encode_with_checksum(record))
+
+    def _delete_unused_manifests(self) -> None:
+        digests = self._manifests.list_digests() - self._saved_manifest_digests
+        for path in self._inactive_directory.glob("*"):
+            with contextlib.suppress(FedlapError):
+                record, _ = read_checked_file(path, _JobRecord)
+                digests -= {digest for digest, _ in self._iterate_manifests(record)}
+        for digest in digests:
+            self._manifests.delete_blob(digest)
+
     def _write_job(self, job: StoredJob, manifest_digests: list[str]) -> None:
-        is_new_job = manifest_digests[0] not in self._saved_manifest_digests
+        if is_new_job := manifest_digests[0] not in self._saved_manifest_digests:
+            self._deactivate_job()
         for version, digest in enumerate(manifest_digests):
             if digest not in self._saved_manifest_digests:
                 self._manifests.write_blob(job.chain.get_manifest_bytes(version))
@@ -272,5 +309,5 @@ class DiskStore:
         self._saved_manifest_digests = set(manifest_digests)
         self._mark_superseded_revisions(job)
         if is_new_job:
-            for digest in self._manifests.list_digests() - self._saved_manifest_digests:
-                self._manifests.delete_blob(digest)
+            (self._inactive_directory / record.descriptor_digest).unlink(missing_ok=True)
+            self._delete_unused_manifests()

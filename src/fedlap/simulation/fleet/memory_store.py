@@ -44,7 +44,8 @@ class MemoryStore:
         self.corrupt_digests: set[str] = set()
         self._digests = set(blobs.initial_digests)
         self._installs: deque[_Install] = deque(maxlen=_ROLLBACK_INSTALL_COUNT)
-        self._updates: dict[int, PendingUpdate] = {}
+        self._updates: dict[tuple[str, int], PendingUpdate] = {}
+        self._inactive_jobs: dict[str, StoredJob] = {}
         self._sink: _MemorySink | None = None
         self._record = ClientRecord()
 
@@ -54,7 +55,17 @@ class MemoryStore:
         install = self._installs[-1]
         return dataclasses.replace(install.job, chain=install.job.chain.copy_prefix(install.manifest_count))
 
+    async def load_inactive_job(self, descriptor_digest: str) -> StoredJob | None:
+        return self._inactive_jobs.pop(descriptor_digest, None)
+
     async def save_job(self, job: StoredJob) -> None:
+        digest = self._installs[-1].job.chain.descriptor_digest if self._installs else ""
+        if (
+            digest != job.chain.descriptor_digest
+            and digest in self._digests
+            and (last_job := await self.load_job())
+        ):
+            self._inactive_jobs[digest] = last_job
         self._installs.append(_Install(job, len(job.chain.manifests), tuple(self._digests)))
 
     async def load_record(self) -> ClientRecord:
@@ -80,6 +91,7 @@ class MemoryStore:
     async def delete_blobs(self, digests: Collection[str]) -> None:
         self.corrupt_digests.difference_update(digests)
         self._digests.difference_update(digests)
+        self._inactive_jobs = {key: job for key, job in self._inactive_jobs.items() if key not in digests}
 
     async def open_download(self, download: Download) -> DownloadSink:
         if self._sink is None or self._sink.download != download:
@@ -95,14 +107,14 @@ class MemoryStore:
         self._sink = None
 
     async def save_update(self, update: PendingUpdate) -> PendingUpdate:
-        self._updates[update.round] = update
+        self._updates[update.job_id, update.round] = update
         return update
 
     async def load_updates(self) -> Sequence[PendingUpdate]:
         return list(self._updates.values())
 
     async def delete_update(self, update: PendingUpdate) -> None:
-        self._updates.pop(update.round, None)
+        self._updates.pop((update.job_id, update.round), None)
 
     def corrupt_blobs(self, generator: random.Random) -> None:
         """Corrupt half of the blobs, and at least one block of the installed version."""
@@ -125,7 +137,7 @@ class MemoryStore:
 
     def _reset_contents(self, digests: Collection[str]) -> None:
         self._digests, self.corrupt_digests, self._updates, self._sink = set(digests), set(), {}, None
-        self._record = ClientRecord()
+        self._record, self._inactive_jobs = ClientRecord(), {}
 
 
 class _MemorySink:
