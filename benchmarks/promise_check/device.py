@@ -14,11 +14,10 @@ from benchmarks.promise_check.job import SYNTHETIC_SHARD_COUNT
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.runtime.node import run_until_signalled
-from fedlap.runtime.tasks import run_until_first_exit
-from fedlap.simulation.fleet.phone import Phone
+from fedlap.simulation.fleet.population import Population
 from fedlap.simulation.fleet.spec import Behaviour, PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.training_device import TrainingDevice
-from fedlap.simulation.fleet.worker import create_phones
+from fedlap.simulation.fleet.worker import create_population
 from fedlap.simulation.history import RoundTrained, compute_model_digest
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
@@ -71,9 +70,9 @@ def run_device(profile_path: Path, directory: Path, record_directory: Path) -> N
         writer.flush_records(record)
 
     phone = PhoneSpec(client_id=profile_path.stem, token=profile.token, privacy=profile.privacy)
-    worker = _create_worker_spec(profile, (phone,), _BEHAVIOUR, directory, record_directory)
+    worker = _create_worker_spec(profile, _BEHAVIOUR, directory, record_directory)
     device = TrainingDevice(worker, phone, lambda: trainer)
-    run_until_signalled(Phone(worker, phone, device, write_record).run_phone())
+    run_until_signalled(Population(worker, [phone], lambda *_: device, write_record).run_phones())
 
 
 def run_synthetic_clients(cluster_directory: Path, shard: int, record_directory: Path) -> None:
@@ -92,21 +91,17 @@ def run_synthetic_clients(cluster_directory: Path, shard: int, record_directory:
             )
         )
     with tempfile.TemporaryDirectory() as directory, HistoryWriter(record_directory, "synthetic") as writer:
-        worker = _create_worker_spec(
-            profile, tuple(phones), _UNEVEN_BEHAVIOUR, Path(directory), record_directory
-        )
-        lifecycles = (phone.run_phone() for phone in create_phones(worker, writer).values())
-        run_until_signalled(run_until_first_exit(*lifecycles))
+        worker = _create_worker_spec(profile, _UNEVEN_BEHAVIOUR, Path(directory), record_directory)
+        run_until_signalled(create_population(worker, phones, writer).run_phones())
 
 
-def _create_worker_spec(profile, phones, behaviour, directory: Path, record_directory: Path) -> WorkerSpec:
+def _create_worker_spec(profile, behaviour, directory: Path, record_directory: Path) -> WorkerSpec:
     (blob_directory := directory / "no-initial-blobs").mkdir(parents=True, exist_ok=True)
     compile_kernels()
     return WorkerSpec(
         seed=time.time_ns(),
         coordinator_urls=profile.coordinator_urls,
         ca_certificate=profile.ca_certificate,
-        phones=phones,
         behaviour=behaviour,
         history_directory=str(record_directory),
         initial_blob_directory=str(blob_directory),

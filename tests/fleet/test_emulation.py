@@ -25,7 +25,6 @@ from fedlap.simulation.fleet.misbehaviour import (
 from fedlap.simulation.fleet.shared_blobs import SharedBlobs
 from fedlap.simulation.fleet.spec import Behaviour
 from fedlap.simulation.fleet.updates import SyntheticPayload, UpdateRecipe
-from fedlap.simulation.fleet.windows import ChargingWindows
 from fedlap.simulation.history import AssignmentReceived
 from fedlap.simulation.history_files import History, HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
@@ -133,7 +132,7 @@ async def test_phone_that_shares_a_body_must_receive_every_byte_itself(tmp_path)
 
 def test_charging_windows_start_from_steady_state():
     behaviour = Behaviour(train_seconds=1, online_rounds=120, offline_rounds=200)
-    online_count = sum(ChargingWindows(behaviour, random.Random(seed)).is_available for seed in range(4000))
+    online_count = sum(behaviour.draw_first_window(0, random.Random(seed)).start <= 0 for seed in range(4000))
     assert online_count / 4000 == pytest.approx(120 / 320, abs=0.03)
 
 

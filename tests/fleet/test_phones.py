@@ -3,12 +3,14 @@
 import asyncio
 import sys
 
+import numpy as np
 import pytest
 
 from fedlap.model.importer import import_checkpoint
+from fedlap.operations.provisioning import load_authority
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import JobSpec
-from fedlap.simulation.fleet.spec import READY_LINE, START_LINE, Behaviour, ClientFault
+from fedlap.simulation.fleet.spec import READY_LINE, START_LINE, Behaviour, ClientFault, WorkerSpec
 from fedlap.simulation.history import (
     DownloadFinished,
     PresenceChanged,
@@ -18,9 +20,11 @@ from fedlap.simulation.history import (
 )
 from fedlap.simulation.history_files import History
 from fedlap.simulation.results import FaultObserved
+from fedlap.simulation.run_directory import RunDirectory
 from tests.support.checkpoints import create_checkpoint, write_chats
-from tests.support.cluster import provision_cluster, wait_until
-from tests.support.fleet import audit_run, create_worker_spec, open_model_store, run_fleet
+from tests.support.cluster import wait_until
+from tests.support.fleet import audit_run, open_model_store, run_fleet
+from tests.support.scenarios import create_plan
 from tests.support.trainer import create_tiny_model
 
 
@@ -102,18 +106,28 @@ async def test_real_training_phones_survive_disk_faults_and_pass_the_audit(tmp_p
 
 
 async def test_worker_reports_readiness_takes_faults_and_stops_at_the_end_of_its_input(tmp_path):
-    provision_cluster(tmp_path / "cluster")
+    plan, run = create_plan(tmp_path), RunDirectory(tmp_path / "run")
     create_tiny_model(open_model_store(tmp_path))
-    spec_path = tmp_path / "worker.json"
-    spec_path.write_bytes(encode_message(create_worker_spec(tmp_path, Behaviour(train_seconds=1), 2)))
+    spec = WorkerSpec(
+        seed=1,
+        coordinator_urls=plan.list_urls("coordinator"),
+        ca_certificate=load_authority(run.cluster_directory).ca_certificate,
+        behaviour=Behaviour(train_seconds=1),
+        history_directory=str(tmp_path / "history"),
+        initial_blob_directory=str(tmp_path / "model"),
+        scratch_directory=str(tmp_path / "scratch"),
+        arrival_seconds=1e9,  # The plan's servers do not run.
+    )
+    (spec_path := tmp_path / "worker.json").write_bytes(encode_message(spec))
+    np.save(table_path := tmp_path / "phones.npy", plan.create_phone_table()[:2])
     worker = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "fedlap.simulation.fleet.worker", spec_path),
+        *(sys.executable, "-m", "fedlap.simulation.fleet.worker", run.root, spec_path, table_path),
         stdin=asyncio.subprocess.PIPE,
         stdout=asyncio.subprocess.PIPE,
     )
     try:
         assert (await worker.stdout.readline()).decode().strip() == READY_LINE
-        fault = ClientFault(action="kill", client_ids=("phone-1", "other-worker"), duration_seconds=0)
+        fault = ClientFault(action="kill", client_ids=("phone-1", "phone-2"), duration_seconds=0)
         worker.stdin.write(b"%s\n%s\n" % (START_LINE.encode(), encode_message(fault)))
         offline_ids = await wait_until(
             lambda: [

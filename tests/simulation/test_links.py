@@ -1,7 +1,9 @@
 """Shaped links. Run as a script inside a private namespace, this file prints what it measured."""
 
+import asyncio
 import contextlib
 import json
+import re
 import socket
 import subprocess
 import sys
@@ -10,12 +12,15 @@ import time
 
 import pytest
 
+from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.simulation.network import shaping
 from fedlap.simulation.network.faults import ConnectionCut, SlowLink
 from fedlap.simulation.network.namespaces import (
     Router,
     SegmentCounts,
     get_isolation_command,
     is_isolation_permitted,
+    run_tool,
 )
 from fedlap.simulation.network.shaping import compute_max_segment_count, read_shaped_bytes, shape_links
 from fedlap.simulation.scenario.plan import get_worker_network
@@ -49,6 +54,47 @@ def test_no_transfer_exceeds_its_link_and_a_partition_drops_packets(segment_coun
     assert min(min(durations) for durations in slowed.values()) > 0.95 * SIZE_BYTES / SLOW_RATE
 
 
+@pytest.mark.skipif(not is_isolation_permitted(), reason="needs namespaces")
+@pytest.mark.parametrize("has_priority", [0, 1])
+def test_reused_slot_has_the_rates_of_its_new_link(has_priority):
+    command = [*get_isolation_command(), sys.executable, __file__, "pool_router", str(has_priority)]
+    *transfers, classes = subprocess.check_output(command, text=True).splitlines()
+    assert len(transfers) == 3
+    for transfer in transfers:
+        ((address, durations),) = json.loads(transfer).items()
+        for seconds, rate in zip(durations, (UPLINKS[address], DOWNLINKS[address]), strict=True):
+            assert seconds >= (SIZE_BYTES - 0.02 * rate) / rate
+    sent_bytes = json.loads(classes)
+    assert len(sent_bytes) == 2 + 2 * has_priority
+    assert sent_bytes["1:1"] > 3 * SIZE_BYTES > 100 * sent_bytes["1:ffff"]
+
+
+def run_pool_router(has_priority):
+    with contextlib.ExitStack() as stack:
+        namespace = Router(stack).create_namespace(0, get_worker_network(0))
+        shaping.prepare_shapers(namespace, 3_200_000, 1e8)
+        threading.Thread(target=serve_transfers, args=[socket.create_server(SERVER)], daemon=True).start()
+        subprocess.run(
+            [*namespace.command_prefix, sys.executable, __file__, "pool", has_priority], check=True
+        )
+        output = run_tool([*namespace.command_prefix, "tc", "-stats", "class", "show", "dev", "eth0"])
+        counts = re.findall(r"class htb (\S+).*\s+Sent (\d+)", output)
+        print(json.dumps({class_id: int(size_bytes) for class_id, size_bytes in counts}))
+
+
+async def use_links_in_turn(has_priority):
+    shaping._REUSE_DELAY_SECONDS = 0
+    pool = shaping.LinkPool(SegmentCounts(), has_priority == "1")
+
+    async def transfer_on_each_link():
+        for address in (*UPLINKS, "240.0.0.1"):
+            await pool.acquire_link(link := shaping.Link(address, UPLINKS[address], DOWNLINKS[address]))
+            time_transfers(addresses=[address])
+            pool.release_link(link)
+
+    await run_until_first_exit(pool.run_commands(), transfer_on_each_link())
+
+
 def serve_transfers(listener):
     while True:
         with listener.accept()[0] as connection:
@@ -58,9 +104,9 @@ def serve_transfers(listener):
             connection.sendall(bytes(SIZE_BYTES))
 
 
-def time_transfers(unreachable_address=None):
+def time_transfers(unreachable_address=None, addresses=UPLINKS):
     durations = {}
-    for address in UPLINKS:
+    for address in addresses:
         timeout_seconds = 0.3 if address == unreachable_address else 60
         with (
             contextlib.suppress(TimeoutError),
@@ -98,4 +144,9 @@ def run_router(segment_count):
 
 
 if __name__ == "__main__":
-    run_router(int(sys.argv[2])) if sys.argv[1] == "router" else time_transfers(*sys.argv[2:])
+    {
+        "router": lambda segment_count: run_router(int(segment_count)),
+        "phones": time_transfers,
+        "pool_router": run_pool_router,
+        "pool": lambda has_priority: asyncio.run(use_links_in_turn(has_priority)),
+    }[sys.argv[1]](*sys.argv[2:])

@@ -2,6 +2,7 @@ import math
 import statistics
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -70,7 +71,7 @@ def test_phone_profiles_follow_the_fleet_table(tmp_path):
     plan = create_plan(tmp_path, overrides=[*overrides, "fleet.transfer_ratio=2", "fleet.examples_zipf=1"])
     phones = plan.create_phone_profiles()
     assert phones == RunDirectory(tmp_path / "run").load_plan().create_phone_profiles()
-    assert len({phone.source_address for phone in phones}) == 1001
+    assert len(set(plan.create_phone_table()["address"])) == 1001
     median_rate = statistics.median(phone.downlink_bytes_per_second for phone in phones)
     assert plan.model.layout.blocks[0].size_bytes / median_rate == pytest.approx(2 * plan.train_seconds)
     assert all(phone.uplink_bytes_per_second == phone.downlink_bytes_per_second / 2 for phone in phones)
@@ -81,19 +82,29 @@ def test_phone_profiles_follow_the_fleet_table(tmp_path):
 def test_workers_get_equal_shares_of_the_phones_grouped_by_link_rate(tmp_path):
     plan = create_plan(tmp_path, overrides=["fleet.population=1001", "fleet.link_sigma=0.5"])
     plan = replace(plan, worker_host_indices=(2, 1, 2), block_train_seconds=(0.1,) * 3)
-    phones = plan.create_phone_profiles()
+    phones = plan.create_phone_table()
     counts = [
         [
-            compute_max_segment_count(item.downlink_bytes_per_second)
+            compute_max_segment_count(item["downlink_bytes_per_second"])
             for item in phones
-            if item.worker_index == index
+            if item["worker_index"] == index
         ]
         for index in range(3)
     ]
     assert [len(worker_counts) for worker_counts in counts] == [333, 334, 334]
     assert min(counts[0]) < max(counts[0]) <= min(counts[1]) < max(counts[1]) <= min(counts[2])
-    assert len({phone.source_address for phone in phones}) == 1001
+    assert len(set(phones["address"])) == 1001
     assert len(plan.list_client_ids([2])) == 667
+
+
+def test_groups_have_exact_shares_at_every_site(tmp_path):
+    groups = "fleet.groups=[{share=0.7, attributes={locale='en-US'}}, {share=0.2, attributes={ram_gb=8}}]"
+    plan = create_plan(tmp_path, overrides=["fleet.population=9000", groups])
+    indices = plan.create_phone_table()["group_index"]
+    assert np.bincount(indices).tolist() == [6300, 1800, 900]
+    assert np.bincount(indices[::3]) == pytest.approx([2100, 600, 300], rel=0.15)
+    attributes = [plan.scenario.fleet.get_attributes(index) for index in range(3)]
+    assert attributes == [{"locale": "en-US"}, {"ram_gb": 8}, {}]
 
 
 def test_example_counts_are_log_normal_around_their_median(tmp_path):

@@ -23,13 +23,14 @@ from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.audit.ledger import Violation
 from fedlap.simulation.audit.replicas import watch_replicas
 from fedlap.simulation.audit.spools import watch_spools
-from fedlap.simulation.fleet.phone import Phone
+from fedlap.simulation.fleet.population import Population
 from fedlap.simulation.fleet.spec import Behaviour, ClientFault, PhoneSpec, WorkerSpec
-from fedlap.simulation.fleet.worker import create_phones
+from fedlap.simulation.fleet.worker import create_population
 from fedlap.simulation.history import VersionInstalled
 from fedlap.simulation.history_files import History, HistoryWriter
 from fedlap.simulation.host.release_recorder import create_recording_endpoints
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
+from fedlap.simulation.scenario.plan import get_phone_index
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import TEST_POLICY, provision_cluster, wait_until
@@ -37,13 +38,13 @@ from tests.support.cluster import TEST_POLICY, provision_cluster, wait_until
 
 @dataclass
 class FleetRun:
-    phones: dict[str, Phone]
+    population: Population
     history: History
     tasks: Sequence[asyncio.Task] = ()
 
     def apply_fault(self, client_id: str, action: str, duration_seconds: float = 0.2) -> None:
         fault = ClientFault(action=action, client_ids=(client_id,), duration_seconds=duration_seconds)
-        self.phones[client_id].apply_fault(fault)
+        self.population.apply_fault(get_phone_index(client_id), fault)
 
     def list_records(self, record_type: type) -> list:
         self.history.read_new_records()
@@ -68,33 +69,38 @@ def audit_run(directory: Path, replica_count: int = 1) -> list[Violation]:
     return audit_history(History(directory / "history"), directory / "model", replica_count).findings
 
 
-def create_worker_spec(
-    directory: Path, behaviour: Behaviour, phone_count: int, chat_path: Path | None = None
-) -> WorkerSpec:
+def create_test_population(
+    directory: Path,
+    behaviour: Behaviour,
+    phone_count: int,
+    writer: HistoryWriter,
+    chat_path: Path | None = None,
+) -> Population:
     profiles = [
         create_access_profile(directory / "cluster", "device", f"phone-{index}")
         for index in range(phone_count)
     ]
-    return WorkerSpec(
+    phones = [
+        PhoneSpec(
+            client_id=f"phone-{index}",
+            token=profile.token,
+            privacy=profile.privacy,
+            train_seconds=behaviour.train_seconds,
+            example_count=index + 1,
+            chat_path=chat_path and str(chat_path),
+        )
+        for index, profile in enumerate(profiles)
+    ]
+    spec = WorkerSpec(
         seed=1,
         coordinator_urls=tuple(profiles[0].coordinator_urls),
         ca_certificate=profiles[0].ca_certificate,
-        phones=tuple(
-            PhoneSpec(
-                client_id=f"phone-{index}",
-                token=profile.token,
-                privacy=profile.privacy,
-                train_seconds=behaviour.train_seconds,
-                example_count=index + 1,
-                chat_path=chat_path and str(chat_path),
-            )
-            for index, profile in enumerate(profiles)
-        ),
         behaviour=behaviour,
         history_directory=str(directory / "history"),
         initial_blob_directory=str(directory / "model"),
         scratch_directory=str(directory / "scratch"),
     )
+    return create_population(spec, phones, writer)
 
 
 @contextlib.asynccontextmanager
@@ -125,9 +131,7 @@ async def run_fleet(
     ]
     if chat_path is None:
         spec = replace(spec, update_rms=SYNTHETIC_UPDATE_RMS)
-    worker_spec = create_worker_spec(
-        directory, behaviour, spec.clients_per_round + spare_phone_count, chat_path
-    )
+    phone_count = spec.clients_per_round + spare_phone_count
     profile = create_access_profile(cluster_directory, "operator", "operator")
     with (
         watch_replicas(directory / "history", {name: path / "data" for name, path in directories.items()}),
@@ -140,7 +144,8 @@ async def run_fleet(
             await operator.submit_job(
                 JobSubmission("fleet", spec, model), open_model_store(directory).get_path
             )
-            run = FleetRun(create_phones(worker_spec, writer), History(directory / "history"))
-            async with run_tasks(phone.run_phone() for phone in run.phones.values()) as run.tasks:
+            population = create_test_population(directory, behaviour, phone_count, writer, chat_path)
+            run = FleetRun(population, History(directory / "history"))
+            async with run_tasks([population.run_phones()]) as run.tasks:
                 yield run
                 await run.wait_for_install(spec.rounds)

@@ -21,6 +21,10 @@ class _ClientRecord(TimedRecord, frozen=True):
     client_id: str
 
 
+class JobRecord(_ClientRecord, frozen=True, kw_only=True):
+    job_id: str = ""
+
+
 class PresenceChanged(_ClientRecord, frozen=True):
     """The phone's client started or stopped."""
 
@@ -43,13 +47,13 @@ class InvitationEnded(_ClientRecord, frozen=True):
     job_id: str
 
 
-class AssignmentReceived(_ClientRecord, frozen=True):
+class AssignmentReceived(JobRecord, frozen=True):
     """The phone saw its ticket for a round. A restarted phone records it again."""
 
     round: int
 
 
-class RoundTrained(_ClientRecord, frozen=True):
+class RoundTrained(JobRecord, frozen=True):
     """A span of training, also one that a dropout or a fault interrupted."""
 
     start_time: float
@@ -70,7 +74,7 @@ class UpdateMasking(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The first check words, which are the mask itself."""
 
 
-class UpdateCreated(_ClientRecord, frozen=True):
+class UpdateCreated(JobRecord, frozen=True):
     """A payload that the phone may send."""
 
     round: int
@@ -94,7 +98,7 @@ class UpdateCreated(_ClientRecord, frozen=True):
     """As in ClientStatistics."""
 
 
-class UploadAnswered(_ClientRecord, frozen=True):
+class UploadAnswered(JobRecord, frozen=True):
     """One request to an aggregator's upload path, with or without payload."""
 
     start_time: float
@@ -109,7 +113,7 @@ class UploadAnswered(_ClientRecord, frozen=True):
     """The phone had already sent every byte of this payload."""
 
 
-class DownloadFinished(_ClientRecord, frozen=True):
+class DownloadFinished(JobRecord, frozen=True):
     """One download request, complete or not."""
 
     start_time: float
@@ -118,14 +122,16 @@ class DownloadFinished(_ClientRecord, frozen=True):
     """The block that the phone now holds from this download alone, verified."""
 
 
-class ManifestAccepted(_ClientRecord, frozen=True):
+class ManifestAccepted(JobRecord, frozen=True):
     """The client appended a manifest to its chain. The earliest record of a version is its announcement."""
 
     version: int
     digest: str
+    preceding_count: int = 0
+    """It first appended this many versions below, whose digests are those of earlier records."""
 
 
-class VersionInstalled(_ClientRecord, frozen=True):
+class VersionInstalled(JobRecord, frozen=True):
     """The phone's committed model became `version`, with verified blocks."""
 
     version: int
@@ -133,7 +139,7 @@ class VersionInstalled(_ClientRecord, frozen=True):
     """compute_model_digest of the blocks that the phone now holds."""
 
 
-class BlockCorrected(_ClientRecord, frozen=True):
+class BlockCorrected(JobRecord, frozen=True):
     """The trainer's tensors of `block` were replaced by the revision of `version` and hashed."""
 
     version: int
@@ -141,7 +147,7 @@ class BlockCorrected(_ClientRecord, frozen=True):
     digest: str
 
 
-class BlockResynced(_ClientRecord, frozen=True):
+class BlockResynced(JobRecord, frozen=True):
     """A resync replaced `block` with a download of the full block."""
 
     block: int

@@ -4,6 +4,7 @@ Each process appends JSON arrays, one per line, to a file whose name is unique a
 compressed with gzip after the run.
 """
 
+import copy
 import gzip
 import os
 import secrets
@@ -105,6 +106,15 @@ class History:
             self._records_by_type[type(record)].append(record)
         for records in self._records_by_type.values():
             records.sort(key=attrgetter("time"))
+
+    def select_records(self, field: str, value: str) -> "History":
+        """Return a snapshot without the records that have `field`, with another value than `value` or ""."""
+        history, get_value = copy.copy(self), attrgetter(field)
+        history._records_by_type = defaultdict(list, self._records_by_type)
+        for record_type, records in self._records_by_type.items():
+            if hasattr(record_type, field):
+                history._records_by_type[record_type] = [x for x in records if get_value(x) in (value, "")]
+        return history
 
     def get_records(self, record_type: type[RecordT]) -> Sequence[RecordT]:
         """Return all records of `record_type` in time order."""

@@ -23,11 +23,12 @@ from fedlap.simulation.progress import Progress, ProgressCallback
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
 from fedlap.simulation.scenario.initial_model import create_initial_model
-from fedlap.simulation.scenario.plan import MAX_PHONES_PER_WORKER, MAX_WORKERS, RunPlan, ServerPlan
+from fedlap.simulation.scenario.plan import MAX_WORKERS, RunPlan, ServerPlan
 
 # Parameters per second whose updates and patches one worker handles at about a third of a core.
 _WORKER_PARAMETERS_PER_SECOND = 8_000_000
 _MAX_COHORT_PER_WORKER = 10
+_PHONES_PER_WORKER = 4000
 
 
 @dataclass(frozen=True)
@@ -105,7 +106,8 @@ def prepare_run(
         servers=servers,
         worker_host_indices=_assign_workers(scenario, hosts),
     )
-    plan.create_job_descriptor()
+    for job_id in scenario.list_job_ids():
+        plan.create_job_descriptor(job_id)
     run.plan_path.write_bytes(encode_message(plan))
     return plan
 
@@ -195,19 +197,19 @@ def _assign_workers(scenario: Scenario, hosts: Hosts | None) -> tuple[int, ...]:
     if hosts is not None:
         worker_count = len(host_indices) * hosts.workers_per_host
     elif scenario.is_synthetic:
-        parameters_per_second = (
-            fleet.clients_per_round * scenario.model.block_parameters / fleet.train_seconds
+        cohort_size = sum(
+            scenario.create_job_spec(name).clients_per_round for name in scenario.list_job_ids()
         )
+        parameters_per_second = cohort_size * scenario.model.block_parameters / fleet.train_seconds
         load = max(
             parameters_per_second / _WORKER_PARAMETERS_PER_SECOND,
-            fleet.clients_per_round / _MAX_COHORT_PER_WORKER,
+            cohort_size / _MAX_COHORT_PER_WORKER,
+            fleet.population / _PHONES_PER_WORKER,
         )
         worker_count = min(math.ceil(load), len(os.sched_getaffinity(0)) * 3 // 4)
     else:
         worker_count = fleet.population
-    worker_count = min(
-        max(worker_count, math.ceil(fleet.population / MAX_PHONES_PER_WORKER)), fleet.population
-    )
+    worker_count = min(max(worker_count, 1), fleet.population)
     if worker_count > MAX_WORKERS:
         raise InvalidInputError(f"the fleet needs {worker_count} processes; the limit is {MAX_WORKERS}")
     return tuple(itertools.islice(itertools.cycle(host_indices), worker_count))

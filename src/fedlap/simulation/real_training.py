@@ -21,8 +21,8 @@ from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.work import count_round_tokens
 from fedlap.simulation.host.processes import SINGLE_THREAD_ENVIRONMENT
 from fedlap.simulation.run_directory import RunDirectory
-from fedlap.simulation.scenario import Scenario
-from fedlap.simulation.scenario.plan import JOB_ID, create_job_descriptor, get_client_id
+from fedlap.simulation.scenario import JOB_ID, Scenario
+from fedlap.simulation.scenario.plan import create_job_descriptor, get_client_id
 from fedlap.training.chats.files import read_chats
 
 if TYPE_CHECKING:

@@ -53,8 +53,22 @@ class SiteTrafficSampled(TimedRecord, frozen=True):
     size_bytes: int
 
 
+class ClientStartsSampled(TimedRecord, frozen=True):
+    """The starts of idle phones' clients on one worker since its previous sample."""
+
+    start_count: int
+    max_delay_seconds: float
+
+
 class RoundSummarised(TimedRecord, frozen=True):
     summary: RoundSummary
+    job_id: str = ""
+
+
+class JobSubmitted(TimedRecord, frozen=True):
+    """The submission of an entry of other_jobs began."""
+
+    job_id: str
 
 
 class LeaderObserved(TimedRecord, frozen=True):
@@ -71,6 +85,8 @@ RunRecord = (
     | FaultObserved
     | UsageSampled
     | RoundSummarised
+    | JobSubmitted
+    | ClientStartsSampled
     | LeaderObserved
     | SiteTrafficSampled
 )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import subprocess
@@ -15,7 +16,7 @@ from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation import real_training
-from fedlap.simulation.audit.checks import audit_history
+from fedlap.simulation.audit.checks import audit_history, audit_jobs
 from fedlap.simulation.history import get_payload_directory
 from fedlap.simulation.history_files import History, compress_history
 from fedlap.simulation.host import runner as host
@@ -28,6 +29,7 @@ from fedlap.simulation.report.html_report import render_report
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
 from fedlap.simulation.scenario.initial_model import require_initial_blobs
+from fedlap.simulation.scenario.plan import get_phone_index
 
 # Hosts' clocks may differ by this much without the audit reporting a wrong order of events.
 _CLOCK_TOLERANCE_SECONDS = 0.1
@@ -131,12 +133,19 @@ def merge_results(run: RunDirectory, on_progress: ProgressCallback) -> Report:
     on_progress(Progress("auditing"))
     require_initial_blobs(plan, run.initial_blob_directory)
     history = History(run.results_directory)
-    audit = audit_history(
+    audit_job = functools.partial(
+        audit_history,
+        initial_blob_directory=run.initial_blob_directory,
+        replica_count=plan.scenario.cluster.coordinators,
+        clock_tolerance_seconds=_CLOCK_TOLERANCE_SECONDS if plan.host_addresses else 0.0,
+        unobserved_ids=plan.list_client_ids(list_lost_hosts(plan, history)),
+    )
+    group_indices, fleet = plan.create_phone_table()["group_index"], plan.scenario.fleet
+    audit = audit_jobs(
+        plan.scenario,
         history,
-        run.initial_blob_directory,
-        plan.scenario.cluster.coordinators,
-        _CLOCK_TOLERANCE_SECONDS if plan.host_addresses else 0.0,
-        plan.list_client_ids(list_lost_hosts(plan, history)),
+        audit_job,
+        lambda name: fleet.get_attributes(group_indices[get_phone_index(name)]),
     )
     if not plan.scenario.is_synthetic:
         on_progress(Progress("evaluating the model"))

@@ -9,6 +9,7 @@ class JobSettings(msgspec.Struct, frozen=True):
     local_steps: int
     overlap: bool
     server_learning_rate: float
+    eligibility: dict[str, object] = {}
 
 
 class TensorShape(msgspec.Struct, frozen=True):

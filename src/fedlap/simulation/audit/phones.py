@@ -8,6 +8,7 @@ from fedlap.simulation.audit.ledger import Ledger, Violation
 from fedlap.simulation.history import (
     BlockCorrected,
     DownloadFinished,
+    JobOpened,
     ManifestAccepted,
     PresenceChanged,
     RoundTrained,
@@ -19,26 +20,28 @@ from fedlap.simulation.history_files import History
 
 
 def check_version_order(history: History) -> Iterator[Violation]:
-    """A restarted phone may verify again the manifests that it had not installed, and no others."""
+    """A phone that reopens a job may verify again the manifests that it had not installed, and no others."""
     accepted: dict[str, int] = defaultdict(lambda: -1)
     installed: dict[str, int] = defaultdict(lambda: -1)
     restarted: set[str] = set()
-    records: list[PresenceChanged | ManifestAccepted | VersionInstalled] = [
+    records: list[PresenceChanged | JobOpened | ManifestAccepted | VersionInstalled] = [
         *history.get_records(PresenceChanged),
+        *history.get_records(JobOpened),
         *history.get_records(ManifestAccepted),
         *history.get_records(VersionInstalled),
     ]
     for record in sorted(records, key=lambda record: record.time):
         client_id = record.client_id
         if isinstance(record, PresenceChanged):
-            if record.cause != "window":
-                restarted.add(client_id)
             if record.is_disk_replaced:
                 installed[client_id] = -1
+        elif isinstance(record, JobOpened):
+            restarted.add(client_id)
         elif isinstance(record, ManifestAccepted):
             oldest_previous = installed[client_id] if client_id in restarted else accepted[client_id]
-            if not oldest_previous < record.version <= accepted[client_id] + 1:
-                detail = f"{client_id} accepted version {record.version} after version {accepted[client_id]}"
+            version = record.version - record.preceding_count
+            if not oldest_previous < version <= accepted[client_id] + 1:
+                detail = f"{client_id} accepted version {version} after version {accepted[client_id]}"
                 yield Violation("P3", detail)
             accepted[client_id] = record.version
             restarted.discard(client_id)

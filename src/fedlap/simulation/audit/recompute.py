@@ -23,7 +23,7 @@ from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
 from fedlap.simulation.audit.round_sums import RoundInput, RoundSums, sum_round
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
 from fedlap.simulation.audit.unmasking import RoundMeans, Unmasker
-from fedlap.simulation.history import MaskSumServed, RevisionSampled, get_payload_directory
+from fedlap.simulation.history import MaskSumServed, RevisionSampled, VersionInstalled, get_payload_directory
 from fedlap.simulation.history_files import History
 
 _MIN_PARALLEL_PARAMETERS = 10**9
@@ -42,6 +42,8 @@ class Recomputation(AbstractContextManager["Recomputation"]):
         self._sample_digests = {
             item.digest: item.sample_digest for item in history.get_records(RevisionSampled)
         }
+        installs = history.get_records(VersionInstalled)
+        self._last_installed_version = max((item.version for item in installs), default=0)
         self._unmasker = ledger.job.masking and Unmasker(ledger.job, history.get_records(MaskSumServed))
         self._masters: dict[int, NDArray[np.float32]] = {}
         self._inputs = [_plan_round(ledger, history, *item) for item in ledger.list_rounds()]
@@ -144,6 +146,8 @@ class Recomputation(AbstractContextManager["Recomputation"]):
         elif manifest.blocks[block] in self._sample_digests:
             arrays = [np.concatenate((bits, initial_bits[order.compared_indices[bits.size :]]))]
             expected_digests = [self._sample_digests[manifest.blocks[block]]]
+        elif number > self._last_installed_version and number < job.spec.rounds:
+            return None  # The run ended with another job, before any phone used this version.
         else:
             return Violation(MISSING_EVIDENCE, f"no phone verified {subject}")
         if [hashlib.sha256(array.data).hexdigest() for array in arrays] != expected_digests:

@@ -47,7 +47,7 @@ class FaultEffects:
                     duration_seconds=fault.duration_seconds,
                 )
             )
-        addresses = [address for name in client_ids if (address := fleet.profiles[name].source_address)]
+        addresses = fleet.list_addresses(client_ids)
         is_cut_off = fault.action in ("partition", "pause") and addresses
         async with self._cut_connections(addresses) if is_cut_off else contextlib.nullcontext():
             yield

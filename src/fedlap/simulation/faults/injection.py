@@ -51,7 +51,7 @@ class FaultInjector:
     @property
     def needs_status(self) -> bool:
         """Whether a fault can hit this host."""
-        has_phone_fault = self._fleet.profiles and any(fault.target == "clients" for fault in self._faults)
+        has_phone_fault = self._fleet.phone_count and any(fault.target == "clients" for fault in self._faults)
         return bool(has_phone_fault or self._list_local_candidates(self._faults))
 
     async def start_servers(self) -> None:
@@ -142,7 +142,7 @@ class FaultInjector:
         """Return this host's share of the fault's phones, first those of the fault's round."""
         await self._fleet.follow_history()
         active_ids = self._fleet.list_active_phones(fault.round)
-        client_ids = list(self._fleet.profiles)
+        client_ids = self._fleet.list_client_ids()
         generator.shuffle(client_ids)
         client_ids.sort(key=lambda client_id: client_id not in active_ids)
         return client_ids[: -(-fault.count * len(client_ids) // self._plan.scenario.fleet.population)]
@@ -179,8 +179,9 @@ def _list_audited_sums(plan: RunPlan) -> tuple[tuple[int, int], ...]:
     parameter_count = plan.scenario.model.block_parameters
     if parameter_count <= MAX_SMALL_BLOCK_PARAMETERS:
         return ()
-    order = UploadOrder(parameter_count, plan.create_job_descriptor().stripe_count)
-    return tuple(list_sum_ranges(order, order.sampled_chunks))
+    stripe_counts = {plan.create_job_descriptor(name).stripe_count for name in plan.scenario.list_job_ids()}
+    orders = [UploadOrder(parameter_count, stripe_count) for stripe_count in stripe_counts]
+    return tuple(sorted({item for order in orders for item in list_sum_ranges(order, order.sampled_chunks)}))
 
 
 async def _hold_effect(effect: _Effect, duration_seconds: float, is_in_force: asyncio.Event) -> None:

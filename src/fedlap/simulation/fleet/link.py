@@ -5,9 +5,15 @@ import contextlib
 import fcntl
 import socket
 import termios
+from collections.abc import AsyncIterator
+from typing import Any
 from weakref import WeakSet
 
 import aiohttp
+
+from fedlap.simulation.fleet.spec import PhoneSpec
+from fedlap.simulation.network.shaping import LinkPool
+from fedlap.transport.http_client import HttpClient, create_client_context
 
 _IP_BIND_ADDRESS_NO_PORT = 24
 _TCP_REPAIR = 19
@@ -37,6 +43,32 @@ class PhoneSockets:
         for connection in self._sockets:
             with contextlib.suppress(OSError):
                 connection.setsockopt(socket.IPPROTO_TCP, _TCP_REPAIR, 1)
+
+
+class PhoneHttpClient(HttpClient):
+    """Holds the phone's shaped link from its first request until its connections are closed."""
+
+    def __init__(self, ca_certificate: str, phone: PhoneSpec, links: LinkPool | None) -> None:
+        self.sockets, self._link, self._links = PhoneSockets(), phone.link, links
+        super().__init__(
+            create_client_context(ca_certificate),
+            phone.token,
+            local_address=phone.link.address if phone.link else None,
+            socket_factory=self.sockets.create_socket,
+            uses_proxy=False,
+        )
+
+    @contextlib.asynccontextmanager
+    async def request(self, method: str, url: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
+        if self._links and self._link:
+            await self._links.acquire_link(self._link)
+        async with super().request(method, url, **options) as response:
+            yield response
+
+    async def close_connections(self) -> None:
+        if self._links and self._link:
+            self._links.release_link(self._link)
+        await super().close_connections()
 
 
 def _has_unacknowledged_bytes(connection: socket.socket) -> bool:

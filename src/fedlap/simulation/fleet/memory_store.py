@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Collection, Sequence, Set
 
 from fedlap.client.interfaces import ClientRecord, Download, DownloadSink, PendingUpdate, StoredJob
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.simulation.fleet.shared_blobs import SharedBlobs
@@ -39,7 +40,7 @@ _create_empty_chain = functools.cache(_SharingChain)
 class MemoryStore:
     """A ModelStore that outlives the clients which use it."""
 
-    def __init__(self, blobs: SharedBlobs) -> None:
+    def __init__(self, blobs: SharedBlobs, idle_state: bytes | None = None) -> None:
         self.blobs = blobs
         self.corrupt_digests: set[str] = set()
         self._digests = set(blobs.initial_digests)
@@ -47,7 +48,11 @@ class MemoryStore:
         self._updates: dict[tuple[str, int], PendingUpdate] = {}
         self._inactive_jobs: dict[str, StoredJob] = {}
         self._sink: _MemorySink | None = None
-        self._record = ClientRecord()
+        self._record = decode_message(idle_state, ClientRecord) if idle_state else ClientRecord()
+
+    def export_idle_state(self) -> bytes | None:
+        is_changed = self._installs or self._sink or self._digests != self.blobs.initial_digests
+        return None if is_changed else encode_message(self._record)
 
     async def load_job(self) -> StoredJob | None:
         if not self._installs:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import errno
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable
@@ -23,9 +24,10 @@ from fedlap.client.state.uploads import Delivery
 from fedlap.client.upload.attempt import UploadAttempt
 from fedlap.protocol.device_messages import CheckInReply, UploadReply
 from fedlap.protocol.errors import FedlapError
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.fleet.devices import Device
 from fedlap.simulation.fleet.evidence import Encoding, describe_update
-from fedlap.simulation.fleet.link import PhoneSockets
+from fedlap.simulation.fleet.link import PhoneHttpClient
 from fedlap.simulation.fleet.misbehaviour import (
     MASKED_DEFECTS,
     PLAIN_DEFECTS,
@@ -34,14 +36,16 @@ from fedlap.simulation.fleet.misbehaviour import (
 )
 from fedlap.simulation.fleet.recorder import Recorder
 from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
-from fedlap.simulation.fleet.windows import ChargingWindows
 from fedlap.simulation.history import TimedRecord, UpdateCreated
+from fedlap.simulation.network.shaping import LinkPool
 from fedlap.simulation.results import FaultObserved
-from fedlap.transport.http_client import HttpClient, create_client_context
+from fedlap.simulation.scenario.availability import Task
 
 _MOVED_RETRY_SHARE = 0.3
 """Share of the cut uploads whose retry reaches another aggregator."""
 _LATE_DELIVERY_TIMEOUT_ROUNDS = 10
+_SHUTDOWN_SECONDS = 3.0
+"""After the end of its task, a client has this long to give up its invitation."""
 _WRITING_METHODS = ("save_job", "open_download")
 
 
@@ -54,7 +58,9 @@ class PhoneContext:
     device: Device
     generator: random.Random
     write_record: Callable[[TimedRecord], None]
-    windows: ChargingWindows | None
+    links: LinkPool | None
+    recorded_digests: set[str]
+    """Shared by the Recorders of a worker."""
     disk_full_until: float = 0.0
     load_fault: tuple[int, float] | None = None
     """The index of a hang_load fault, and its duration, which begins with the next load_model."""
@@ -63,26 +69,52 @@ class PhoneContext:
     """By round, the last encoder that was created, and its secret."""
 
 
+class _TaskAvailability:
+    def __init__(self, task: Task) -> None:
+        self._end_time = task.end
+        self.has_ended = False
+
+    async def wait_until(self, is_available: bool) -> None:
+        if self.has_ended if is_available else math.isinf(self._end_time):
+            await asyncio.Future()
+        elif not is_available:
+            await asyncio.sleep(self._end_time - time.monotonic())
+            self.has_ended = True
+
+
 class Session:
-    def __init__(self, context: PhoneContext, on_training_start: Callable[[], None]) -> None:
+    """The client's process. It ends with its task, or once it is idle without ever having seen a job."""
+
+    def __init__(self, context: PhoneContext, task: Task, on_training_start: Callable[[], None]) -> None:
         worker, phone = context.worker, context.phone
-        self.sockets = PhoneSockets()
+        self._task, self._availability = task, _TaskAvailability(task)
+        self._check_in_time, self._has_seen_job, self._should_end = task.end, False, asyncio.Event()
         self._context = context
         self._behaviour = worker.behaviour
         self._generator = context.generator
         self._on_training_start = on_training_start
-        self._recorder = Recorder(phone.client_id, context.write_record)
+        self._recorder = Recorder(phone.client_id, context.write_record, context.recorded_digests)
         self._tasks = asyncio.TaskGroup()
         self._unsaved_updates: dict[int, UpdateCreated] = {}
         self._last_invitation = CheckInReply(is_invited=False)
-        self._http = HttpClient(
-            create_client_context(worker.ca_certificate),
-            phone.token,
-            local_address=phone.local_address,
-            socket_factory=self.sockets.create_socket,
-        )
+        self._http = PhoneHttpClient(worker.ca_certificate, phone, context.links)
 
-    async def run_client(self) -> None:
+    async def run_client(self) -> float:
+        """Return the monotonic time at which the client's next check-in is due."""
+        await run_until_first_exit(self._should_end.wait(), self._wait_for_task_end(), self._run_process())
+        return self._check_in_time
+
+    def kill_client(self, is_silent: bool) -> None:
+        if is_silent:
+            self._http.sockets.silence_connections()
+        self._should_end.set()
+
+    async def _wait_for_task_end(self) -> None:
+        await self._availability.wait_until(False)
+        self._recorder.record_invitation(None)
+        await asyncio.sleep(_SHUTDOWN_SECONDS)
+
+    async def _run_process(self) -> None:
         context = self._context
         with context.device.boot_device() as (store, learner):
             self._client = Client(
@@ -92,30 +124,30 @@ class Session:
                 cast(ModelStore, _InterceptedStore(store, context, self._save_update)),
                 cast(Learner, _InterceptedLearner(learner, context)),
                 privacy=context.phone.privacy,
-                availability=context.windows,
+                availability=self._availability,
                 observer=self._observe_event,
-                get_task_end_time=context.windows.get_task_end_time if context.windows else None,
+                attributes=context.phone.attributes,
+                get_task_end_time=lambda: self._task.limit,
             )
             try:
                 async with self._http, self._tasks:
-                    if context.windows is not None:
-                        self._tasks.create_task(self._record_task_ends(context.windows))
                     await self._client.run()
             finally:
                 self._recorder.record_invitation(None)
-
-    async def _record_task_ends(self, windows: ChargingWindows) -> None:
-        while True:
-            await windows.wait_until(True)
-            await windows.wait_until(False)
-            self._recorder.record_invitation(None)
 
     def _observe_event(self, event: events.Event) -> None:
         self._recorder.record_event(event)
         if isinstance(event, events.TrainingStarted):
             self._on_training_start()
-        elif isinstance(event, events.CheckInAnswered) and event.reply.aggregators:
-            self._last_invitation = event.reply
+        elif isinstance(event, events.CheckInAnswered):
+            self._has_seen_job |= event.reply.job is not None
+            if event.reply.aggregators:
+                self._last_invitation = event.reply
+        elif isinstance(event, events.IdleStarted) and self._availability.has_ended:
+            self._should_end.set()
+        elif isinstance(event, events.IdleStarted) and not self._has_seen_job:
+            self._check_in_time = time.monotonic() + event.retry_after_seconds
+            self._should_end.set()
         elif isinstance(event, events.UpdateEncoded):
             payload, last_encoder = event.update.payload, self._context.encoders.pop(event.update.round)
             if (encoding := self._context.device.preserve_payload(payload)) is None:
@@ -131,7 +163,7 @@ class Session:
         record = self._unsaved_updates.pop(update.round)
         if self._generator.random() < self._behaviour.invalid_fraction:
             return await store.save_update(await self._add_defect(update, record))
-        self._context.write_record(record)
+        self._recorder.write_record(record)
         if self._generator.random() < self._behaviour.delayed_fraction:
             is_repeat = self._generator.random() < 0.5
             task = self._tasks.create_task(self._deliver_late(update, "repeat" if is_repeat else "held_back"))
@@ -145,13 +177,13 @@ class Session:
             return update
         cut_offset = int(update.payload.size_bytes * self._generator.uniform(0.25, 0.75))
         cut_count = 2 if self._generator.random() < _MOVED_RETRY_SHARE else 1
-        payload = CutPayload(update.payload, cut_offset, cut_count, self.sockets.wait_until_drained)
+        payload = CutPayload(update.payload, cut_offset, cut_count, self._http.sockets.wait_until_drained)
         return dataclasses.replace(update, payload=payload)
 
     async def _add_defect(self, update: PendingUpdate, record: UpdateCreated) -> PendingUpdate:
         defect = self._generator.choice(MASKED_DEFECTS if record.masking else PLAIN_DEFECTS)
         payload = await create_defective_payload(update.payload, defect, record.masking is not None)
-        self._context.write_record(
+        self._recorder.write_record(
             msgspec.structs.replace(
                 record, digest=payload.digest, size_bytes=payload.size_bytes, defect=defect
             )
@@ -163,8 +195,7 @@ class Session:
         self._recorder.late_deliveries[update.round] = kind
         with contextlib.suppress(TimeoutError, FedlapError):
             async with asyncio.timeout(_LATE_DELIVERY_TIMEOUT_ROUNDS * self._behaviour.train_seconds):
-                if self._context.windows is not None:
-                    await self._context.windows.wait_until(True)
+                await self._availability.wait_until(True)
                 reply = await self._send_in_background(dataclasses.replace(update))
                 self._client.apply_upload_reply(update, reply)
 

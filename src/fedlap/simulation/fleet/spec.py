@@ -1,8 +1,8 @@
-"""The interface of a worker process: `python -m fedlap.simulation.fleet.worker SPEC.json`.
+"""The interface of a worker process: `python -m fedlap.simulation.fleet.worker RUN SPEC.json PHONES.npy`.
 
 The worker prints READY_LINE when its kernels are compiled and its phones hold version 0. They start
 to check in when it reads START_LINE. It then reads one JSON ClientFault per line, and stops at the end of its
-input or on SIGTERM. Link rates are not part of the specification: no phone may know them.
+input or on SIGTERM.
 """
 
 from typing import Literal
@@ -10,6 +10,8 @@ from typing import Literal
 import msgspec
 
 from fedlap.protocol.privacy import Enrolment
+from fedlap.simulation.network.namespaces import SegmentCounts
+from fedlap.simulation.network.shaping import Link
 from fedlap.simulation.scenario.availability import AvailabilityModel
 
 READY_LINE = "ready"
@@ -22,8 +24,9 @@ class PhoneSpec(msgspec.Struct, frozen=True, kw_only=True):
     client_id: str
     token: str
     privacy: Enrolment | None
-    local_address: str | None = None
-    """Source address of the phone's sockets, which selects its shaped link."""
+    link: Link | None = None
+    """The source address of the phone's sockets. Only the shaper reads the rates."""
+    attributes: dict[str, str | int | float | bool] = {}
     train_seconds: float = 0.0
     """This phone's time for local_steps steps. A real trainer is slowed down to it, but never sped up."""
     example_count: int = 1
@@ -45,9 +48,9 @@ class Behaviour(AvailabilityModel, frozen=True, kw_only=True):
 
 class WorkerSpec(msgspec.Struct, frozen=True, kw_only=True):
     seed: int
+    index: int = 0
     coordinator_urls: tuple[str, ...]
     ca_certificate: str
-    phones: tuple[PhoneSpec, ...]
     behaviour: Behaviour
     history_directory: str
     initial_blob_directory: str
@@ -55,7 +58,12 @@ class WorkerSpec(msgspec.Struct, frozen=True, kw_only=True):
     scratch_directory: str
     """One directory for all workers of a host."""
     arrival_seconds: float = 0.0
-    """The phones' first check-ins are spread over this time."""
+    """The first check-ins of the phones that are online at the start are spread over this time."""
+    job_start_seconds: float = 0.0
+    """From the start until the daily cycle begins."""
+    segment_counts: SegmentCounts | None = None
+    """None if links are not shaped."""
+    has_link_priority: bool = True
 
 
 class ClientFault(msgspec.Struct, frozen=True, kw_only=True):

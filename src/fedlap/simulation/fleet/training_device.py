@@ -82,6 +82,9 @@ class TrainingDevice:
             learner.archive = self._archive
             yield store, learner
 
+    def export_idle_state(self) -> bytes | None:
+        return None
+
     def preserve_payload(self, payload: UpdatePayload) -> Encoding | None:
         return self._archive.pop_encoding(payload)
 

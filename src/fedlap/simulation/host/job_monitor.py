@@ -11,12 +11,19 @@ from prometheus_client.parser import text_string_to_metric_families
 from fedlap.operations.diagnosis import ClusterReport, diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
-from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, JobStatus, JobSubmission
+from fedlap.protocol.operator_messages import (
+    NODE_STATUS_PATH,
+    CoordinatorStatus,
+    JobStatus,
+    JobSubmission,
+    RoundSummary,
+)
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.history_files import HistoryWriter
-from fedlap.simulation.results import LeaderObserved
+from fedlap.simulation.results import JobSubmitted, LeaderObserved, RoundSummarised
 from fedlap.simulation.run_directory import RunDirectory
-from fedlap.simulation.scenario.plan import JOB_ID, RunPlan, ServerPlan, ServerRole
+from fedlap.simulation.scenario import JOB_ID
+from fedlap.simulation.scenario.plan import RunPlan, ServerPlan, ServerRole
 
 _POLL_SECONDS, _SLOW_POLL_SECONDS = 0.5, 5.0
 _START_TIMEOUT_SECONDS = 120.0
@@ -27,6 +34,7 @@ class JobMonitor:
     def __init__(self, operators: Mapping[ServerRole, OperatorClient], plan: RunPlan) -> None:
         """`operators` has the clients of the coordinators and of the key holders."""
         self._operators, self._operator, self._plan = operators, operators["coordinator"], plan
+        self._summaries: dict[tuple[str, int], RoundSummary] = {}
         self._start_timeout_seconds = (
             REMOTE_START_TIMEOUT_SECONDS if plan.host_addresses else _START_TIMEOUT_SECONDS
         )
@@ -91,8 +99,32 @@ class JobMonitor:
     async def submit_job(self, run: RunDirectory) -> None:
         await self.find_leader("coordinator", self._plan.scenario.cluster.aggregators)
         await self.find_leader("key_holder")
-        submission = JobSubmission(JOB_ID, self._plan.scenario.create_job_spec(), self._plan.model)
+        await self._send_submission(run, JOB_ID)
+
+    async def _send_submission(self, run: RunDirectory, job_id: str) -> None:
+        submission = JobSubmission(job_id, self._plan.scenario.create_job_spec(job_id), self._plan.model)
         await self._operator.submit_job(submission, run.initial_blob_directory.joinpath)
+
+    async def run_other_job(self, run: RunDirectory, job_id: str, writer: HistoryWriter) -> None:
+        """Submit an entry of other_jobs, also through an outage, and record its rounds until it ends."""
+        writer.write_record(JobSubmitted(time.time(), job_id))
+        is_submitted = False
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if not is_submitted:
+                    await self._send_submission(run, job_id)
+                    is_submitted = True
+                self.record_summaries(status := await self._operator.get_job(job_id), writer)
+                if status.phase == "finished":
+                    return
+            await asyncio.sleep(min(self._plan.train_seconds / 2, _SLOW_POLL_SECONDS))
+
+    def record_summaries(self, status: JobStatus, writer: HistoryWriter) -> None:
+        for summary in status.history:
+            # The times of a commit's last steps arrive later.
+            if self._summaries.get((status.job_id, summary.round)) != summary:
+                self._summaries[status.job_id, summary.round] = summary
+                writer.write_record(RoundSummarised(time.time(), summary, status.job_id))
 
     async def follow_job(self, is_urgent: bool) -> AsyncGenerator[JobStatus]:
         """Yield the job's status until it has finished. Raise FedlapError if it pauses or stalls.

@@ -21,7 +21,6 @@ from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, OPERATOR_PROFILE_NAME
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError
-from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.runtime.node import raise_open_file_limit
 from fedlap.simulation import real_training
 from fedlap.simulation.audit.replicas import watch_replicas
@@ -43,7 +42,6 @@ from fedlap.simulation.results import (
     HOST_FILE_PREFIX,
     HostFinished,
     HostReady,
-    RoundSummarised,
     SiteTrafficSampled,
 )
 from fedlap.simulation.run_directory import RunDirectory
@@ -93,7 +91,7 @@ class HostRunner:
         self._fleet = Fleet(run, plan, options.host_index, self._router)
         self._relays: list[ChildProcess] = []
         self._samplers = [self._create_sampler(server) for server in self._servers.values()]
-        if self._fleet.profiles:
+        if self._fleet.phone_count:
             name, directory = f"fleet-{options.host_index}", run.scratch_directory / "fleet"
             self._samplers.append(
                 UsageSampler(name, "fleet", self._fleet.workers, directory, self._fleet.read_traffic)
@@ -160,9 +158,9 @@ class HostRunner:
             _print_progress(Progress("submitting the job"))
             await monitor.submit_job(self._run)
             tasks.create_task(monitor.record_leaders(self._writer))
-        await self._follow_job(monitor, injector)
+        await self._follow_job(monitor, injector, tasks)
         _print_progress(Progress("waiting for the clients to verify the last version"))
-        if fleet.profiles:
+        if fleet.phone_count:
             await fleet.wait_for_final_version()
         else:
             await self._wait_for_stage("phones_finished", compute_final_timeout(plan))
@@ -171,8 +169,11 @@ class HostRunner:
             await fleet.stop_workers()
             await real_training.export_models(operators["coordinator"], self._run)
 
-    async def _follow_job(self, monitor: JobMonitor, injector: FaultInjector) -> None:
-        summaries: dict[int, RoundSummary] = {}
+    async def _follow_job(
+        self, monitor: JobMonitor, injector: FaultInjector, tasks: asyncio.TaskGroup
+    ) -> None:
+        scenario = self._plan.scenario
+        waiting_ids = scenario.list_job_ids()[1:]
         have_phones_started = not self._plan.host_addresses
         is_urgent = self._options.host_index == 0 or injector.needs_status
         async for status in monitor.follow_job(is_urgent):
@@ -180,11 +181,12 @@ class HostRunner:
                 # Idle check-ins would slow the submission of a large model, and then sleep through its start.
                 have_phones_started = True
                 await self._fleet.start_phones()
-            for summary in status.history:
-                # The times of a commit's last steps arrive later.
-                if self._options.host_index == 0 and summaries.get(summary.round) != summary:
-                    summaries[summary.round] = summary
-                    self._writer.write_record(RoundSummarised(time.time(), summary))
+            if self._options.host_index == 0:
+                monitor.record_summaries(status, self._writer)
+                open_round = max([status.latest_version, *(item.round for item in status.open_rounds)])
+                for job_id in [name for name in waiting_ids if scenario.get_start_round(name) <= open_round]:
+                    waiting_ids.remove(job_id)
+                    tasks.create_task(monitor.run_other_job(self._run, job_id, self._writer))
             _print_progress(Progress("training", status))
             await injector.observe_status(status)
             await self._fleet.follow_history()

@@ -1,12 +1,14 @@
 """The fleet workers of one host, their links, and what their history says about the run so far."""
 
 import asyncio
+import ipaddress
 from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
-from fedlap.operations.provisioning import ProfileIssuer, load_authority
+from fedlap.operations.provisioning import load_authority
 from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.fleet.spec import (
     READY_LINE,
@@ -14,23 +16,22 @@ from fedlap.simulation.fleet.spec import (
     WORKER_FILE_PREFIX,
     Behaviour,
     ClientFault,
-    PhoneSpec,
     WorkerSpec,
 )
-from fedlap.simulation.history import AssignmentReceived, PresenceChanged, VersionInstalled
+from fedlap.simulation.history import AssignmentReceived, JobRecord, PresenceChanged, VersionInstalled
 from fedlap.simulation.history_files import HistoryFollower
 from fedlap.simulation.host.processes import ChildProcess
 from fedlap.simulation.network.namespaces import Router, SegmentCounts
 from fedlap.simulation.network.shaping import (
     MAX_PRIORITISED_PHONES,
     compute_max_segment_count,
+    prepare_shapers,
     read_shaped_bytes,
-    shape_links,
 )
 from fedlap.simulation.run_directory import RunDirectory
-from fedlap.simulation.scenario.plan import PhoneProfile, RunPlan, get_worker_network
+from fedlap.simulation.scenario import JOB_ID
+from fedlap.simulation.scenario.plan import PHONE_ROW, PhoneRows, RunPlan, get_client_id, get_phone_index
 
-_TOKEN_LIFETIME_SECONDS = 30 * 86_400
 _STOP_TIMEOUT_SECONDS = 30.0
 _FINAL_TIMEOUT_SECONDS = 30.0
 # The last two versions can each arrive as a raw block.
@@ -38,6 +39,7 @@ _MAX_FINAL_BLOCKS = 2
 _ARRIVALS_PER_SECOND = 1000
 # A first check-in costs a worker two TLS handshakes.
 _WORKER_ARRIVALS_PER_SECOND = 60
+_MAX_ARRIVAL_WAIT_SECONDS = 30.0
 
 
 def compute_final_timeout(plan: RunPlan) -> float:
@@ -51,17 +53,19 @@ def compute_final_timeout(plan: RunPlan) -> float:
 class Fleet:
     def __init__(self, run: RunDirectory, plan: RunPlan, host_index: int, router: Router | None) -> None:
         self._run, self._plan, self._router = run, plan, router
-        profiles = plan.create_phone_profiles() if plan.list_workers(host_index) else []
-        self._phones: dict[int, list[PhoneProfile]] = {index: [] for index in plan.list_workers(host_index)}
-        for phone in profiles:
-            if phone.worker_index in self._phones:
-                self._phones[phone.worker_index].append(phone)
-        self.profiles = {phone.client_id: phone for phones in self._phones.values() for phone in phones}
+        self._worker_indices = plan.list_workers(host_index)
+        self._phones: PhoneRows = np.empty(0, PHONE_ROW)
+        if self._worker_indices:
+            rows = plan.create_phone_table()
+            self._phones = rows[np.isin(rows["worker_index"], self._worker_indices)]
+        self.phone_count = len(self._phones)
         self.workers: list[ChildProcess] = []
         self._arrival_seconds = plan.scenario.fleet.population / min(
             _ARRIVALS_PER_SECOND, _WORKER_ARRIVALS_PER_SECOND * plan.worker_count
         )
+        self._job_start_seconds = min(self._arrival_seconds, _MAX_ARRIVAL_WAIT_SECONDS)
         if plan.host_addresses:
+            self._job_start_seconds = 0.0
             self._arrival_seconds = max(self._arrival_seconds, plan.train_seconds / 2)
         self._history = HistoryFollower(run.results_directory, WORKER_FILE_PREFIX)
         self._history_lock = asyncio.Lock()
@@ -72,20 +76,28 @@ class Fleet:
     async def start_workers(self) -> None:
         """Start every worker on its shaped links, and wait until its phones can start."""
         async with asyncio.TaskGroup() as tasks:
-            for index, phones in self._phones.items():
+            for index in self._worker_indices:
+                phones = self._phones[self._phones["worker_index"] == index]
                 self.workers.append(await asyncio.to_thread(self._create_worker, index, phones))
-                tasks.create_task(self._start_worker(self.workers[-1], phones))
+                tasks.create_task(self._start_worker(self.workers[-1], index, phones))
 
     async def start_phones(self) -> None:
         """Start all phones together, because the earliest ones fill the first cohort."""
         for worker in self.workers:
             worker.write_line(START_LINE.encode())
-        if not self._plan.host_addresses:
-            # The job starts on a fleet that is already online, not during its first check-ins.
-            await asyncio.sleep(self._arrival_seconds)
+        # The job starts on a fleet that is already checking in.
+        await asyncio.sleep(self._job_start_seconds)
 
     async def stop_workers(self) -> None:
         await asyncio.gather(*(worker.stop_process(_STOP_TIMEOUT_SECONDS) for worker in self.workers))
+
+    def list_client_ids(self) -> list[str]:
+        return list(map(get_client_id, self._phones["index"].tolist()))
+
+    def list_addresses(self, client_ids: Sequence[str]) -> list[str]:
+        """Return the source addresses of those phones, or nothing without namespaces."""
+        rows = self._phones[np.isin(self._phones["index"], list(map(get_phone_index, client_ids)))]
+        return [str(ipaddress.IPv4Address(address)) for address in rows["address"].tolist() if address]
 
     def send_fault(self, fault: ClientFault) -> None:
         for worker in self.workers:
@@ -128,6 +140,8 @@ class Fleet:
 
     def _read_history(self) -> None:
         for record in self._history.iterate_new_records():
+            if isinstance(record, JobRecord) and record.job_id != JOB_ID:
+                continue
             if isinstance(record, AssignmentReceived):
                 self._assigned_ids[record.round].add(record.client_id)
             elif isinstance(record, VersionInstalled) and record.version == self._plan.scenario.rounds:
@@ -135,64 +149,43 @@ class Fleet:
             elif isinstance(record, PresenceChanged):
                 (self._offline_ids.discard if record.is_online else self._offline_ids.add)(record.client_id)
 
-    def _create_worker(self, index: int, phones: Sequence[PhoneProfile]) -> ChildProcess:
+    def _create_worker(self, index: int, phones: PhoneRows) -> ChildProcess:
         namespace = None
         if self._router is not None:
-            link_index = len(self._plan.servers) + index
-            segment_counts = SegmentCounts(
-                compute_max_segment_count(min(phone.uplink_bytes_per_second for phone in phones)),
-                compute_max_segment_count(min(phone.downlink_bytes_per_second for phone in phones)),
-            )
-            subnets = [get_worker_network(index, site) for site in range(self._plan.scenario.cluster.sites)]
+            rates = phones["downlink_bytes_per_second"]
+            slowest_rates = (rates.min() * self._plan.scenario.fleet.uplink_factor, rates.min())
+            segment_counts = SegmentCounts(*map(compute_max_segment_count, slowest_rates))
+            link_index, subnets = len(self._plan.servers) + index, self._plan.list_worker_networks(index)
             namespace = self._router.create_namespace(link_index, subnets[0], segment_counts, subnets[1:])
             if self._plan.shaping == "tc":
-                shape_links(
-                    namespace,
-                    {str(phone.source_address): phone.uplink_bytes_per_second for phone in phones},
-                    {str(phone.source_address): phone.downlink_bytes_per_second for phone in phones},
-                    has_priority=len(self.profiles) <= MAX_PRIORITISED_PHONES,
-                )
+                prepare_shapers(namespace, float(np.median(rates)), min(slowest_rates))
         return ChildProcess(f"worker-{index + 1}", self._run.log_directory, namespace)
 
-    async def _start_worker(self, worker: ChildProcess, phones: Sequence[PhoneProfile]) -> None:
-        spec_path = self._run.scratch_directory / f"{worker.name}.json"
-        spec_path.write_bytes(msgspec.json.encode(await asyncio.to_thread(self._create_spec, phones)))
-        await worker.start_module("fedlap.simulation.fleet.worker", [str(spec_path)])
+    async def _start_worker(self, worker: ChildProcess, index: int, phones: PhoneRows) -> None:
+        run, plan, scenario = self._run, self._plan, self._plan.scenario
+        fleet_keys = msgspec.structs.asdict(scenario.fleet) | {"train_seconds": plan.train_seconds}
+        spec = WorkerSpec(
+            seed=scenario.seed,
+            index=index,
+            coordinator_urls=plan.list_urls("coordinator"),
+            ca_certificate=load_authority(run.cluster_directory).ca_certificate,
+            behaviour=msgspec.convert(fleet_keys, Behaviour),
+            history_directory=str(run.results_directory),
+            initial_blob_directory=str(run.initial_blob_directory),
+            scratch_directory=str(run.scratch_directory / "fleet"),
+            arrival_seconds=self._arrival_seconds,
+            job_start_seconds=self._job_start_seconds,
+            segment_counts=worker.namespace.segment_counts
+            if worker.namespace and plan.shaping == "tc"
+            else None,
+            has_link_priority=self.phone_count <= MAX_PRIORITISED_PHONES,
+        )
+        spec_path = run.scratch_directory / f"{worker.name}.json"
+        spec_path.write_bytes(msgspec.json.encode(spec))
+        np.save(table_path := spec_path.with_suffix(".npy"), phones)
+        arguments = [str(path) for path in (run.root, spec_path, table_path)]
+        await worker.start_module("fedlap.simulation.fleet.worker", arguments)
         async for line in worker.read_lines():
             if line.decode() == READY_LINE:
                 return
         raise FedlapError(worker.describe_exit())
-
-    def _create_spec(self, phones: Sequence[PhoneProfile]) -> WorkerSpec:
-        run, plan, scenario = self._run, self._plan, self._plan.scenario
-        authority = load_authority(run.cluster_directory)
-        issuer = ProfileIssuer(run.cluster_directory)
-        profiles = [
-            issuer.create_profile("device", phone.client_id, _TOKEN_LIFETIME_SECONDS) for phone in phones
-        ]
-        fleet_keys = msgspec.structs.asdict(scenario.fleet) | {"train_seconds": plan.train_seconds}
-        # A real trainer cannot be made faster, so only phones below the median speed get a duration.
-        return WorkerSpec(
-            seed=scenario.seed,
-            coordinator_urls=plan.list_urls("coordinator"),
-            ca_certificate=authority.ca_certificate,
-            phones=tuple(
-                PhoneSpec(
-                    client_id=phone.client_id,
-                    token=profile.token,
-                    privacy=profile.privacy,
-                    local_address=phone.source_address,
-                    train_seconds=plan.train_seconds / phone.speed
-                    if scenario.is_synthetic or phone.speed < 1
-                    else 0.0,
-                    example_count=phone.example_count,
-                    chat_path=None if scenario.is_synthetic else str(run.get_chat_path(phone.client_id)),
-                )
-                for phone, profile in zip(phones, profiles, strict=True)
-            ),
-            behaviour=msgspec.convert(fleet_keys, Behaviour),
-            arrival_seconds=self._arrival_seconds,
-            history_directory=str(run.results_directory),
-            initial_blob_directory=str(run.initial_blob_directory),
-            scratch_directory=str(run.scratch_directory / "fleet"),
-        )

@@ -19,7 +19,7 @@ DEVICE = "eth0"
 _LINK_NETWORK = ipaddress.IPv4Network("198.18.0.0/15")
 _ROUTER_ADDRESS = _LINK_NETWORK[1]
 # Debian leaves the directories of ip and tc out of an ordinary user's PATH.
-_TOOL_PATH = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
+TOOL_PATH = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
 # The host's default may be BBR, whose pacing timers would be charged to the servers.
 _ROUTE_OPTIONS = "onlink congctl reno"
 # Both ends share one MAC address and need no ARP, whose settings a namespace inherits from the host.
@@ -56,7 +56,7 @@ def run_tool(command: Sequence[str], input_lines: Iterable[str] = ()) -> str:
         input="".join(f"{line}\n" for line in input_lines),
         text=True,
         capture_output=True,
-        env={**os.environ, "PATH": _TOOL_PATH},
+        env={**os.environ, "PATH": TOOL_PATH},
     )
     if result.returncode:
         raise FedlapError(f"`{' '.join(command)}` failed: {result.stderr.strip()[-500:]}")

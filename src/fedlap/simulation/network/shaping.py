@@ -5,12 +5,22 @@ A u32 hash on the phone's address selects its HTB class in constant time. journa
 measurements behind the constants.
 """
 
+import asyncio
+import contextlib
 import ipaddress
+import itertools
 import json
+import math
 import statistics
+import time
+from collections import OrderedDict, deque
 from collections.abc import Iterator, Mapping
+from subprocess import PIPE
+from typing import NamedTuple
 
-from fedlap.simulation.network.namespaces import DEVICE, Namespace, run_tool
+from fedlap.protocol.errors import FedlapError
+from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.simulation.network.namespaces import DEVICE, TOOL_PATH, Namespace, SegmentCounts, run_tool
 
 _DOWNLINK_DEVICE = "ifb0"
 _FRAME_SIZE_BYTES = 1514
@@ -22,12 +32,23 @@ _QUEUE_PACKETS = 10_000
 _RECEIVE_BUFFER_SECONDS = 0.125
 _RECEIVE_BUFFER_RANGE_BYTES = (32 * 2**10, 4 * 2**20)
 _SOURCE_OFFSET, _DESTINATION_OFFSET = 12, 16
+_DEFAULT_CLASS = "ffff"
+# Closed sockets still send their last packets.
+_REUSE_DELAY_SECONDS = 2.0
 
 MAX_PRIORITISED_PHONES = 3000
 """Above this many phones on a host, a link is one class and not three, so small packets get no priority.
 
 For each new class the kernel walks a list of all classes of the machine (flow_indr_dev_setup_offload).
 """
+
+
+class Link(NamedTuple):
+    """Rates are in bytes per second, headers included."""
+
+    address: str
+    uplink_rate: float
+    downlink_rate: float
 
 
 def compute_max_segment_count(slowest_rate: float) -> int:
@@ -42,8 +63,16 @@ def shape_links(
     has_priority: bool = True,
 ) -> None:
     """Limit each address to its rate in bytes per second, headers included."""
+    prepare_shapers(namespace, statistics.median(downlinks.values()), min(uplinks.values()))
+    pool = LinkPool(namespace.segment_counts, has_priority)
+    links = (Link(address, rate, downlinks[address]) for address, rate in uplinks.items())
+    namespace.run_batch("tc", [line for item in enumerate(links) for line in pool.configure_slot(*item)])
+
+
+def prepare_shapers(namespace: Namespace, median_downlink_rate: float, slowest_rate: float) -> None:
+    """Create the queues to which a LinkPool adds links. All addresses without one share `slowest_rate`."""
     smallest, largest = _RECEIVE_BUFFER_RANGE_BYTES
-    buffer_bytes = round(statistics.median(downlinks.values()) * _RECEIVE_BUFFER_SECONDS)
+    buffer_bytes = round(median_downlink_rate * _RECEIVE_BUFFER_SECONDS)
     buffer_bytes = min(max(buffer_bytes, smallest), largest)
     namespace.set_option("ipv4/tcp_rmem", f"4096 {buffer_bytes} {buffer_bytes}")
     namespace.run_batch(
@@ -56,12 +85,8 @@ def shape_links(
     namespace.run_batch(
         "tc",
         [
-            *_list_class_commands(DEVICE, uplinks, namespace.segment_counts.uplink, has_priority),
-            *_list_filter_commands(DEVICE, uplinks, _SOURCE_OFFSET, has_priority),
-            *_list_class_commands(
-                _DOWNLINK_DEVICE, downlinks, namespace.segment_counts.downlink, has_priority
-            ),
-            *_list_filter_commands(_DOWNLINK_DEVICE, downlinks, _DESTINATION_OFFSET, has_priority),
+            *_list_root_commands(DEVICE, _SOURCE_OFFSET, slowest_rate),
+            *_list_root_commands(_DOWNLINK_DEVICE, _DESTINATION_OFFSET, slowest_rate),
             f"qdisc add dev {DEVICE} ingress",
             f"filter add dev {DEVICE} ingress protocol ip u32 match u32 0 0"
             f" action mirred egress redirect dev {_DOWNLINK_DEVICE}",
@@ -76,39 +101,109 @@ def read_shaped_bytes(namespace: Namespace) -> tuple[int, int]:
     return sizes[_DOWNLINK_DEVICE], sizes[DEVICE]
 
 
-def _get_class_ids(phone_index: int) -> list[str]:
-    """Return the classes of a phone's link, of its small packets and of its other packets."""
-    return [f"1:{3 * phone_index + offset:x}" for offset in (1, 2, 3)]
-
-
-def _list_class_commands(
-    device: str, rates: Mapping[str, float], segment_count: int, has_priority: bool
-) -> Iterator[str]:
-    packet_bytes = segment_count * _FRAME_SIZE_BYTES
-    yield f"qdisc add dev {device} root handle 1: htb"
-    for index, rate in enumerate(rates.values()):
-        link, *queues = _get_class_ids(index)
-        # HTB sends one more packet on an empty bucket, so the bucket is one packet smaller than the burst.
-        bucket_bytes = max(round(rate * _BURST_SECONDS) - packet_bytes, _FRAME_SIZE_BYTES)
-        limit = f"ceil {rate:.0f}bps cburst {bucket_bytes} quantum {packet_bytes}"
-        add_class = f"class add dev {device}"
-        yield f"{add_class} parent 1: classid {link} htb rate {rate:.0f}bps burst {bucket_bytes} {limit}"
-        # Both queues borrow their whole rate from the link. Small packets go first, so that the
-        # acknowledgements of one transfer do not wait behind the data of the opposite one.
-        for priority, queue in enumerate(queues if has_priority else ()):
-            yield f"{add_class} parent {link} classid {queue} htb rate 1bps burst 1 prio {priority} {limit}"
-
-
-def _list_filter_commands(
-    device: str, rates: Mapping[str, float], address_offset: int, has_priority: bool
-) -> Iterator[str]:
+def _list_root_commands(device: str, address_offset: int, default_rate: float) -> Iterator[str]:
+    yield f"qdisc add dev {device} root handle 1: htb default {_DEFAULT_CLASS}"
+    limit = f"rate {default_rate:.0f}bps quantum {_FRAME_SIZE_BYTES}"
+    yield f"class add dev {device} parent 1: classid 1:{_DEFAULT_CLASS} htb {limit}"
     add_filter = f"filter add dev {device} parent 1: protocol ip prio 1"
     yield f"{add_filter} handle 2: u32 divisor 256"
     yield f"{add_filter} u32 match u32 0 0 hashkey mask 0xff at {address_offset} link 2:"
-    for index, address in enumerate(rates):
-        link, small_queue, large_queue = _get_class_ids(index)
-        value = int(ipaddress.IPv4Address(address))
-        match = f"{add_filter} u32 ht 2:{value & 0xFF:x}: match u32 {value:#x} 0xffffffff at {address_offset}"
-        if has_priority:
-            yield f"{match} match u16 0 0xff80 at 2 flowid {small_queue}"  # IP total length below 128
-        yield f"{match} flowid {large_queue if has_priority else link}"
+
+
+class LinkPool:
+    """Gives each connected phone of this process's namespace a slot: its own classes, at its own rates.
+
+    A slot is reused, because the time to create a class grows with the number of classes.
+    """
+
+    def __init__(self, segment_counts: SegmentCounts, has_priority: bool) -> None:
+        self._segment_counts, self._has_priority = segment_counts, has_priority
+        self._filter_ids: dict[int, tuple[int, int]] = {}
+        """By slot: the hash bucket, and the first of its two filters there."""
+        self._used_filter_ids: set[tuple[int, int]] = set()
+        self._slots: dict[str, tuple[int, asyncio.Event]] = {}
+        """By address: its slot, and whether the kernel has the link."""
+        self._release_times: OrderedDict[str, float] = OrderedDict()
+        """By address, in ascending order: since when its slot is unused."""
+        self._requests: deque[asyncio.Event] = deque()
+        self._commands: asyncio.Queue[str] = asyncio.Queue()
+
+    async def run_commands(self) -> None:
+        """Run one tc process until cancelled. It writes its errors to this process's stderr."""
+        process = await asyncio.create_subprocess_exec(
+            "env", f"PATH={TOOL_PATH}", "tc", "-batch", "-", stdin=PIPE, stdout=PIPE
+        )
+        stdin, stdout = process.stdin, process.stdout
+        assert stdin is not None and stdout is not None
+
+        async def write_commands() -> None:
+            while True:
+                stdin.write((await self._commands.get()).encode())
+
+        async def read_acknowledgements() -> None:
+            async for _ in stdout:
+                self._requests.popleft().set()
+
+        try:
+            with contextlib.closing(stdin):
+                await run_until_first_exit(write_commands(), read_acknowledgements())
+        finally:
+            await process.wait()
+        raise FedlapError(f"tc exited with status {process.returncode} while it configured a link")
+
+    async def acquire_link(self, link: Link) -> None:
+        """Return once the kernel shapes `link`, which it then does until release_link."""
+        self._release_times.pop(link.address, None)
+        if link.address not in self._slots:
+            slot = len(self._slots)
+            if next(iter(self._release_times.values()), math.inf) + _REUSE_DELAY_SECONDS < time.monotonic():
+                slot, _ = self._slots.pop(self._release_times.popitem(last=False)[0])
+            # The last command prints one line, when the others have taken effect.
+            self._commands.put_nowait("\n".join([*self.configure_slot(slot, link), "qdisc show dev lo\n"]))
+            self._requests.append(asyncio.Event())
+            self._slots[link.address] = (slot, self._requests[-1])
+        await self._slots[link.address][1].wait()
+
+    def release_link(self, link: Link) -> None:
+        if link.address in self._slots:
+            self._release_times.setdefault(link.address, time.monotonic())
+
+    def configure_slot(self, slot: int, link: Link) -> list[str]:
+        """Return the tc commands that give `slot` to `link`, and take it from its previous address."""
+        address, previous_id = int(ipaddress.IPv4Address(link.address)), self._filter_ids.get(slot)
+        self._used_filter_ids -= {previous_id}
+        filter_ids = ((address & 0xFF, node) for node in itertools.count(1, 2))
+        bucket, node = self._filter_ids[slot] = next(x for x in filter_ids if x not in self._used_filter_ids)
+        self._used_filter_ids.add((bucket, node))
+        parent, small_queue, large_queue = (f"1:{3 * slot + offset:x}" for offset in (1, 2, 3))
+        # Packets below 128 bytes go first, so that the acknowledgements of one transfer do not wait
+        # behind the data of the opposite one.
+        matches = {small_queue: "match u16 0 0xff80 at 2", large_queue: ""}
+        matches = matches if self._has_priority else {parent: ""}
+        commands = []
+        for device, offset, rate, segment_count in (
+            (DEVICE, _SOURCE_OFFSET, link.uplink_rate, self._segment_counts.uplink),
+            (_DOWNLINK_DEVICE, _DESTINATION_OFFSET, link.downlink_rate, self._segment_counts.downlink),
+        ):
+            packet_bytes = segment_count * _FRAME_SIZE_BYTES
+            # HTB sends one more packet on an empty bucket, so the bucket is one packet below the burst.
+            burst_bytes = max(round(rate * _BURST_SECONDS) - packet_bytes, _FRAME_SIZE_BYTES)
+            limit = f"ceil {rate:.0f}bps cburst {burst_bytes} quantum {packet_bytes}"
+            set_class = f"class replace dev {device} parent"
+            filters = f"dev {device} parent 1: protocol ip prio 1 handle"
+            commands += [
+                f"{set_class} 1: classid {parent} htb rate {rate:.0f}bps burst {burst_bytes} {limit}"
+            ]
+            for index, (queue, match) in enumerate(matches.items()):
+                if queue != parent:  # It borrows its whole rate.
+                    options = f"rate 1bps burst 1 prio {index} {limit}"
+                    commands.append(f"{set_class} {parent} classid {queue} htb {options}")
+                if previous_id is not None:
+                    commands += [
+                        f"filter delete {filters} 2:{previous_id[0]:x}:{previous_id[1] + index:x} u32"
+                    ]
+                commands.append(
+                    f"filter add {filters} 2:{bucket:x}:{node + index:x} u32 ht 2:{bucket:x}:"
+                    f" match u32 {address:#x} 0xffffffff at {offset} {match} flowid {queue}"
+                )
+        return commands

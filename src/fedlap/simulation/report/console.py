@@ -46,6 +46,9 @@ def print_outcome(report: Report, run: RunDirectory) -> None:
         f"{report.rounds_committed} rounds, {report.faults_injected} faults, "
         f"{len(report.violations)} violations, shaping: {report.shaping}"
     )
+    for job_id, job in report.jobs.items():
+        ratio = f", effective_ratio {job.effective_ratio:.3f}" if job.effective_ratio else ""
+        print(f"job {job_id}: {job.rounds_committed} of {job.rounds_allowed} rounds{ratio}")
     for fault in report.faults:
         if fault.max_delay_periods is not None and all(
             fault.index < other for other in fault.concurrent_indexes

@@ -40,6 +40,14 @@ class FiredFault(msgspec.Struct, frozen=True):
     """The valid updates of the fault's rounds and the next one that no version counts, for any reason."""
 
 
+def _compute_duration(fault: Fault, last_effect_seconds: float) -> float:
+    """Return the time from a fault's start to its repair. `last_effect_seconds` is also from its start."""
+    if fault.action == "rolling_restart":
+        return last_effect_seconds
+    # A load begins to hang only when the restarted client is invited again.
+    return (fault.duration_seconds or math.inf) + (last_effect_seconds if fault.action == "hang_load" else 0)
+
+
 def _find_baseline(
     durations: Mapping[int, float], starts: Sequence[FaultStarted], periods: Sequence[RoundPeriod]
 ) -> float | None:
@@ -84,9 +92,7 @@ def list_fired_faults(
     fired_starts = [start for start in starts if effect_counts[start.index]]
     end_times = {observation.index: observation.time for observation in history.get_records(FaultObserved)}
     durations = {
-        start.index: end_times[start.index] - start.time
-        if faults[start.index].action == "rolling_restart"
-        else faults[start.index].duration_seconds or math.inf
+        start.index: _compute_duration(faults[start.index], end_times[start.index] - start.time)
         for start in fired_starts
     }
     baseline_seconds = _find_baseline(durations, fired_starts, periods) or train_seconds

@@ -1,6 +1,5 @@
 """The figures of report.json. glossary.py and docs/simulation.md define the keys."""
 
-import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -13,26 +12,31 @@ from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.simulation.audit.checks import AuditResult
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation, find_announcements
 from fedlap.simulation.history import (
-    AssignmentReceived,
     BlockResynced,
     DownloadFinished,
-    InvitationEnded,
     ManifestAccepted,
     UpdateCreated,
     UploadAnswered,
-    VersionInstalled,
 )
 from fedlap.simulation.history_files import History
 from fedlap.simulation.report.faults import FiredFault, RoundPeriod, list_fired_faults
-from fedlap.simulation.report.work import WorkFigures, compute_ratio, list_budget_seconds, measure_work
+from fedlap.simulation.report.jobs import (
+    JobFigures,
+    list_job_errors,
+    list_round_summaries,
+    measure_job,
+    measure_other_job,
+)
+from fedlap.simulation.report.work import WorkFigures, compute_ratio
 from fedlap.simulation.results import (
+    ClientStartsSampled,
     HostFinished,
     HostReady,
     LeaderObserved,
-    RoundSummarised,
     SiteTrafficSampled,
     UsageSampled,
 )
+from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import RunPlan
 
 _SLOWEST_ROUND_COUNT = 5
@@ -62,6 +66,7 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     effective_ratio: float | None
     time_ratio: float | None
+    max_other_job_ratio: float | None = None
     tokens_per_client_second: float | None = None
     client_seconds_per_update: float | None = None
     wall_seconds: float | None
@@ -88,6 +93,8 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     eval_loss_initial: float | None
     eval_loss_final: float | None
     shaping: Literal["tc", "none"]
+    client_starts: int = 0
+    start_delay_seconds: Percentiles = Percentiles()
     faults_injected: int
     max_fault_delay_periods: float | None
     leader_changes: int
@@ -100,6 +107,8 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     faults: list[FiredFault]
     slowest_rounds: list[RoundPeriod]
     usage: dict[str, RoleUsage]
+    jobs: dict[str, JobFigures] = msgspec.field(default_factory=dict)
+    """The entries of other_jobs, by job id."""
 
 
 def create_report(
@@ -108,7 +117,8 @@ def create_report(
     audit: AuditResult,
     eval_losses: tuple[float | None, float | None],
 ) -> Report:
-    job = plan.create_job_descriptor()
+    job, phones = plan.create_job_descriptor(), plan.create_phone_table()
+    run_history, history = history, history.select_records("job_id", JOB_ID)
     summaries = list_round_summaries(history)
     announcements = find_announcements(history)
     rounds_committed = max(announcements, default=0)
@@ -118,11 +128,18 @@ def create_report(
         for summary in summaries
         if summary.round in announcements
     ]
-    work = measure_work(plan, history, audit.ledger, summaries)
-    start_time, end_time = _find_wall_interval(history, rounds_committed)
+    measurement = measure_job(plan, JOB_ID, history, audit.ledger, phones, plan.scenario.rounds)
+    work, start_time, end_time = measurement.work, measurement.start_time, measurement.end_time
+    jobs = {
+        name: measure_other_job(
+            plan, name, run_history.select_records("job_id", name), ledger, phones, end_time
+        )
+        for name, ledger in audit.other_ledgers.items()
+    }
+    other_ratios = [figures.effective_ratio for figures in jobs.values() if figures.effective_ratio]
+    update_count = work.counted_updates + sum(figures.counted_updates for figures in jobs.values())
     wall_seconds = end_time - start_time or None
     train_seconds = [plan.block_train_seconds[block] for block in job.schedule]
-    time_ratio = compute_ratio(wall_seconds, sum(list_budget_seconds(plan, summaries)[:rounds_committed]))
     periods = list_round_periods(history)
     usage = _sum_usage(history.get_records(UsageSampled), start_time, end_time)
     server_usage = {role: figures for role, figures in usage.items() if role != "fleet"}
@@ -140,20 +157,24 @@ def create_report(
     upload_bits = [8 * update.size_bytes / count_parameters(update.round) for update in updates]
     # Without namespaces there are no link counters, and only the bodies are known.
     links = usage.get("fleet")
-    sent_bytes = (links and links.sent_bytes) or sum(upload.sent_bytes for upload in uploads)
+    sent_bytes = (links and links.sent_bytes) or sum(
+        upload.sent_bytes for upload in run_history.get_records(UploadAnswered)
+    )
     received_bytes = (links and links.received_bytes) or sum(
-        download.size_bytes for download in history.get_records(DownloadFinished)
+        download.size_bytes for download in run_history.get_records(DownloadFinished)
     )
     server_cpu_seconds = sum(figures.cpu_seconds for figures in server_usage.values())
-    invited_seconds = sum(span.time - span.start_time for span in history.get_records(InvitationEnded))
+    starts = history.get_records(ClientStartsSampled)
     return Report(
         **msgspec.structs.asdict(work),
-        effective_ratio=compute_ratio(time_ratio, work.counted_work),
-        time_ratio=time_ratio,
+        effective_ratio=measurement.effective_ratio,
+        time_ratio=measurement.time_ratio,
+        max_other_job_ratio=max(other_ratios, default=None),
+        jobs=jobs,
         tokens_per_client_second=compute_ratio(
             work.counted_tokens, (wall_seconds or 0) * job.spec.clients_per_round
         ),
-        client_seconds_per_update=compute_ratio(invited_seconds, work.counted_updates),
+        client_seconds_per_update=measurement.client_seconds_per_update,
         wall_seconds=wall_seconds,
         train_seconds=statistics.fmean(train_seconds),
         solo_train_seconds=plan.solo_time_share and plan.solo_time_share * statistics.fmean(train_seconds),
@@ -171,12 +192,12 @@ def create_report(
         mean_patch_bits=16.0
         if job.spec.download == "raw"
         else compute_ratio(sum(patch_bits), len(patch_bits)),
-        upload_bytes_per_update=compute_ratio(sent_bytes, work.counted_updates),
-        download_bytes_per_update=compute_ratio(received_bytes, work.counted_updates),
+        upload_bytes_per_update=compute_ratio(sent_bytes, update_count),
+        download_bytes_per_update=compute_ratio(received_bytes, update_count),
         cross_site_bytes_per_round=compute_ratio(
             _measure_site_traffic(history, start_time, end_time), rounds_committed
         ),
-        server_cpu_seconds_per_update=compute_ratio(server_cpu_seconds, work.counted_updates),
+        server_cpu_seconds_per_update=compute_ratio(server_cpu_seconds, update_count),
         peak_rss_bytes={role: figures.peak_rss_bytes for role, figures in server_usage.items()},
         stale_refusals=sum(upload.status == "stale" for upload in uploads),
         full_resyncs=len(history.get_records(BlockResynced)),
@@ -184,6 +205,8 @@ def create_report(
         eval_loss_initial=eval_losses[0],
         eval_loss_final=eval_losses[1],
         shaping=plan.shaping,
+        client_starts=sum(sample.start_count for sample in starts),
+        start_delay_seconds=_compute_percentiles([sample.max_delay_seconds for sample in starts]),
         faults_injected=len(fired_faults),
         max_fault_delay_periods=max(delays, default=None),
         leader_changes=max(len({record.epoch for record in history.get_records(LeaderObserved)}) - 1, 0),
@@ -192,6 +215,7 @@ def create_report(
         lost_hosts=[plan.host_addresses[index] for index in list_lost_hosts(plan, history)],
         errors=[
             *_list_run_errors(plan, history, rounds_committed, fired_faults),
+            *list_job_errors(jobs),
             *_list_audit_errors(violations, missing_evidence),
         ],
         faults=fired_faults,
@@ -231,11 +255,6 @@ def _measure_commit_steps(
     return {name: _compute_percentiles(values) for name, values in durations.items()}
 
 
-def list_round_summaries(history: History) -> list[RoundSummary]:
-    summaries = {record.summary.round: record.summary for record in history.get_records(RoundSummarised)}
-    return [summary for _, summary in sorted(summaries.items())]
-
-
 def list_round_periods(history: History) -> list[RoundPeriod]:
     announcements = find_announcements(history)
     return [
@@ -243,20 +262,6 @@ def list_round_periods(history: History) -> list[RoundPeriod]:
         for version, record in sorted(announcements.items())
         if version > 1 and version - 1 in announcements
     ]
-
-
-def _find_wall_interval(history: History, last_round: int) -> tuple[float, float]:
-    """Return the times of the first assignment and of the last version's install by the median phone."""
-    assignments = history.get_records(AssignmentReceived)
-    install_times = {record.client_id: math.inf for record in assignments if record.round == last_round}
-    for record in reversed(history.get_records(VersionInstalled)):
-        if record.version == last_round and record.client_id in install_times:
-            install_times[record.client_id] = record.time
-    finite_times = list(filter(math.isfinite, install_times.values()))
-    if not finite_times:
-        return 0.0, 0.0
-    # If half of the phones have left, the last one that remained ends the run.
-    return assignments[0].time, min(statistics.median(install_times.values()), max(finite_times))
 
 
 def _compute_percentiles(values: Sequence[float]) -> Percentiles:

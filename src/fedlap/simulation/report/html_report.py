@@ -14,8 +14,10 @@ from fedlap.simulation.audit.ledger import find_announcements
 from fedlap.simulation.history import AssignmentReceived, DownloadFinished, RoundTrained, UploadAnswered
 from fedlap.simulation.history_files import History
 from fedlap.simulation.report.faults import FiredFault
-from fedlap.simulation.report.figures import Report, list_round_periods, list_round_summaries
+from fedlap.simulation.report.figures import Report, list_round_periods
 from fedlap.simulation.report.glossary import FIGURES, TERMS
+from fedlap.simulation.report.jobs import list_round_summaries
+from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import RunPlan
 
 _TIMELINE_CLIENT_COUNT = 12
@@ -34,11 +36,13 @@ def render_report(report: Report, plan: RunPlan, history: History) -> str:
     del figures["format_version"], figures["peak_rss_bytes"]
     if caveat := _explain_invalid_ratios(report, plan):
         figures |= dict.fromkeys(_RATIO_KEYS)
-    usage = figures.pop("usage")
+    usage, jobs = figures.pop("usage"), figures.pop("jobs")
+    history = history.select_records("job_id", JOB_ID)
     terms = "".join(f"<dt>{term}</dt><dd>{definition}</dd>" for term, definition in TERMS.items())
     sections = [
         _render_verdict(report),
         _render_headline(report, plan, figures, caveat),
+        _render_other_jobs(jobs),
         _render_faults(report, plan),
         _render_periods(report, plan, history),
         _render_timeline(report, plan, history),
@@ -98,6 +102,15 @@ def _render_headline(report: Report, plan: RunPlan, figures: dict[str, object], 
     )
     body = f"<p>{caveat}</p>" if caveat else f'<div class="answers">{answers}</div>'
     return _render_section("fedlap simulation", description, body)
+
+
+def _render_other_jobs(jobs: dict[str, dict[str, object]]) -> str:
+    rows = [
+        [_render_key(key), *(_format_value(key, figures[key]) for figures in jobs.values())]
+        for key in next(iter(jobs.values()), ())
+    ]
+    note = "Until the end of the main job. CPU time and bytes elsewhere are per update of any job."
+    return _render_section("Other jobs", note, _render_table(rows, ("", *jobs))) if jobs else ""
 
 
 def _render_faults(report: Report, plan: RunPlan) -> str:

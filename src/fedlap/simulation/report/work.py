@@ -1,16 +1,18 @@
 """How much of the phones' training counted, and whose."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.protocol.work import count_round_tokens
 from fedlap.simulation.audit.ledger import Ledger
 from fedlap.simulation.history import AssignmentReceived, RoundTrained
 from fedlap.simulation.history_files import History
-from fedlap.simulation.scenario.plan import PhoneProfile, RunPlan
+from fedlap.simulation.scenario.plan import PhoneRows, RunPlan, get_phone_index
 
 
 class WorkFigures(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,9 +32,8 @@ def compute_ratio(numerator: float | None, denominator: float | None) -> float |
     return numerator / denominator if numerator is not None and denominator else None
 
 
-def list_budget_seconds(plan: RunPlan, summaries: Sequence[RoundSummary]) -> list[float]:
+def list_budget_seconds(plan: RunPlan, job: JobDescriptor, summaries: Sequence[RoundSummary]) -> list[float]:
     """Return, for each round of the job, the part of its block's T that the service asked for."""
-    job = plan.create_job_descriptor()
     shares = {item.round: item.step_budget / job.spec.local_steps for item in summaries if item.step_budget}
     return [
         plan.block_train_seconds[block] * shares.get(index + 1, 1) for index, block in enumerate(job.schedule)
@@ -40,15 +41,22 @@ def list_budget_seconds(plan: RunPlan, summaries: Sequence[RoundSummary]) -> lis
 
 
 def measure_work(
-    plan: RunPlan, history: History, ledger: Ledger | None, summaries: Sequence[RoundSummary]
+    plan: RunPlan,
+    job: JobDescriptor,
+    history: History,
+    ledger: Ledger | None,
+    summaries: Sequence[RoundSummary],
+    phones: PhoneRows,
+    round_count: int,
 ) -> WorkFigures:
-    spec, phones = plan.scenario.create_job_spec(), plan.create_phone_profiles()
+    """Measure the first `round_count` rounds of `job`."""
+    spec = job.spec
     steps_by_phone: Counter[str] = Counter()
     update_count = required_update_count = 0
     counted_seconds = token_share_sum = 0.0
-    job, is_real = plan.create_job_descriptor(), not plan.scenario.is_synthetic
+    is_real = not plan.scenario.is_synthetic
     updates = ledger.updates if ledger else {}
-    for round_number, contributors in ledger.list_rounds() if ledger else ():
+    for round_number, contributors in ledger.list_rounds()[:round_count] if ledger else ():
         # Only its phone knows the steps of a masked update.
         step_counts = {
             item.client_id: (updates.get((item.client_id, item.digest)) or item).step_count
@@ -69,20 +77,26 @@ def measure_work(
         required_update_count += len(shares)
         update_count += len(step_counts)
     counted_steps = steps_by_phone.total()
-    trained_steps = sum(record.step_count for record in history.get_records(RoundTrained))
+    trained_steps = sum(
+        record.step_count for record in history.get_records(RoundTrained) if record.round <= round_count
+    )
     assignments = {(record.client_id, record.round) for record in history.get_records(AssignmentReceived)}
     cohort_sizes = [
         *Counter(round_number for _, round_number in assignments).values(),
         *(summary.assigned_count for summary in summaries),
     ]
 
-    def compute_slow_share(get_speed: Callable[[PhoneProfile], float]) -> float | None:
-        slow_phones = sorted(phones, key=get_speed)[: len(phones) // 4]
-        return compute_ratio(sum(steps_by_phone[phone.client_id] for phone in slow_phones), counted_steps)
+    phone_steps = np.zeros(len(phones), np.int64)
+    phone_steps[list(map(get_phone_index, steps_by_phone))] = list(steps_by_phone.values())
 
-    expected_update_count = spec.rounds * spec.clients_per_round
+    def compute_slow_share(column: str) -> float | None:
+        slow_indices = np.argsort(phones[column], kind="stable")[: len(phones) // 4]
+        return compute_ratio(int(phone_steps[slow_indices].sum()), counted_steps)
+
+    expected_update_count = round_count * spec.clients_per_round
+    budget_seconds = sum(list_budget_seconds(plan, job, summaries)[:round_count])
     return WorkFigures(
-        counted_work=counted_seconds / spec.clients_per_round / sum(list_budget_seconds(plan, summaries)),
+        counted_work=counted_seconds / spec.clients_per_round / budget_seconds,
         participation=required_update_count / expected_update_count,
         counted_updates=update_count,
         counted_tokens=round(token_share_sum * count_round_tokens(spec)) if is_real else None,
@@ -90,8 +104,8 @@ def measure_work(
         max_selection_factor=max(cohort_sizes, default=0) / spec.clients_per_round,
         training_duty=_compute_training_duty(history.get_records(RoundTrained), assignments),
         coverage=len(steps_by_phone) / len(phones),
-        slow_link_share=compute_slow_share(lambda phone: phone.link_factor),
-        slow_compute_share=compute_slow_share(lambda phone: phone.speed),
+        slow_link_share=compute_slow_share("link_factor"),
+        slow_compute_share=compute_slow_share("speed"),
     )
 
 

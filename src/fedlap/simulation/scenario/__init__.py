@@ -1,5 +1,6 @@
 """Scenario files: their tables, defaults and `--set` overrides. docs/simulation.md lists the keys."""
 
+import importlib.metadata
 import math
 import tomllib
 from collections.abc import Sequence
@@ -8,6 +9,8 @@ from typing import Annotated, Any, Final, Literal
 
 import msgspec
 
+from fedlap.protocol.attributes import create_attributes
+from fedlap.protocol.eligibility import is_eligible
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, WrittenJobSpec
 from fedlap.protocol.layout import MAX_BLOCK_PARAMETERS
@@ -15,6 +18,9 @@ from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.protocol.validation import explain_error
 from fedlap.simulation.scenario.availability import AvailabilityModel
 from fedlap.storage.toml_files import convert_document, read_toml_file
+
+JOB_ID = "simulation"
+"""That of the main job."""
 
 FaultPhase = Literal["upload", "seal", "release", "commit", "download"]
 FaultAction = Literal[
@@ -90,6 +96,17 @@ class ClusterTable(_Table, frozen=True):
         return self.key_holders or min(self.coordinators, 3)
 
 
+class PhoneGroup(_Table, frozen=True):
+    share: _Fraction
+    attributes: dict[str, str | int | float | bool]
+
+    def __post_init__(self) -> None:
+        try:
+            create_attributes(self.attributes, "")
+        except InvalidInputError as error:
+            raise ValueError(str(error)) from error
+
+
 class FleetTable(_Table, frozen=True):
     population: Annotated[int, msgspec.Meta(ge=2, le=1_000_000)]
     clients_per_round: Annotated[int, msgspec.Meta(ge=2)]
@@ -110,8 +127,11 @@ class FleetTable(_Table, frozen=True):
     task_limit_rounds: _NonNegative = 0.0
     task_gap_rounds: _NonNegative = 0.0
     invalid_fraction: _Fraction = 0.0
+    groups: tuple[PhoneGroup, ...] = ()
 
     def __post_init__(self) -> None:
+        if (share := round(sum(group.share for group in self.groups), 9)) > 1:
+            raise ValueError(f"the shares of the groups add up to {share:g}, which exceeds 1")
         if self.task_gap_rounds and not self.task_limit_rounds:
             raise ValueError("task_gap_rounds needs task_limit_rounds")
         if self.daily_range > 1 and not (self.day_rounds and self.online_rounds and self.offline_rounds):
@@ -119,6 +139,19 @@ class FleetTable(_Table, frozen=True):
         model = self.create_availability_model()
         if self.daily_range > 1 and (share := model.mean_online_share + model.daily_amplitude) >= 1:
             raise ValueError(f"daily_range ({self.daily_range:g}) needs an online share of {share:.0%}")
+
+    def get_attributes(self, group_index: int) -> dict[str, str | int | float | bool]:
+        """The phones of no group have the index len(groups), and no attributes."""
+        return self.groups[group_index].attributes if group_index < len(self.groups) else {}
+
+    def count_eligible_phones(self, spec: JobSpec) -> int:
+        shares, release = [group.share for group in self.groups], importlib.metadata.version("fedlap")
+        eligible_share = sum(
+            share
+            for index, share in enumerate([*shares, 1 - sum(shares)])
+            if is_eligible(spec.eligibility, create_attributes(self.get_attributes(index), release))
+        )
+        return round(self.population * eligible_share)
 
     def create_availability_model(self) -> AvailabilityModel:
         return msgspec.convert(self, AvailabilityModel, from_attributes=True)
@@ -161,6 +194,8 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
     seed: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 1
     data: DataTable = DataTable()
     job: dict[str, Any] = msgspec.field(default_factory=dict)
+    other_jobs: tuple[dict[str, Any], ...] = ()
+    """Each has start_round and the keys of a job file."""
     cluster: ClusterTable = ClusterTable()
     faults: tuple[Fault, ...] = ()
 
@@ -180,6 +215,8 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
             self.create_job_spec()
         except msgspec.ValidationError as error:
             raise ValueError(f"[job]: {explain_error(error, WrittenJobSpec)}") from error
+        for index, job_id in enumerate(self.list_job_ids()[1:]):
+            self._check_other_job(f"other_jobs[{index}]", job_id)
         for index, fault in enumerate(self.faults):
             self._check_fault(index, fault)
 
@@ -187,30 +224,53 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
     def is_synthetic(self) -> bool:
         return self.model.name is None
 
-    def create_job_spec(self) -> JobSpec:
+    def list_job_ids(self) -> list[str]:
+        return [JOB_ID, *(f"other-{index + 1}" for index in range(len(self.other_jobs)))]
+
+    def get_start_round(self, job_id: str) -> int:
+        """Return the round of the main job at whose opening `job_id` is submitted."""
+        return msgspec.convert(self._get_job_keys(job_id).get("start_round", 1), int)
+
+    def _get_job_keys(self, job_id: str) -> dict[str, Any]:
         sizes = {"rounds": self.rounds, "clients_per_round": self.fleet.clients_per_round}
-        # The whole population is enrolled.
-        fleet_size = max(self.fleet.population, self.fleet.clients_per_round)
-        defaults: dict[str, Any] = {"seed": self.seed, "fleet_size": fleet_size}
+        return dict((self.job | sizes, *self.other_jobs)[self.list_job_ids().index(job_id)])
+
+    def create_job_spec(self, job_id: str = JOB_ID) -> JobSpec:
+        keys = self._get_job_keys(job_id)
+        if job_id != JOB_ID:
+            keys.pop("start_round", None)
+        defaults: dict[str, Any] = {"seed": self.seed + self.list_job_ids().index(job_id)}
         if self.is_synthetic:
             # A plain job's default server rate would make the patches of a long scenario smaller.
             defaults |= {"update_rms": SYNTHETIC_UPDATE_RMS, "server_learning_rate": 1.0}
-        return msgspec.convert(defaults | self.job | sizes, WrittenJobSpec).get_spec()
+        spec = msgspec.convert(defaults | keys, WrittenJobSpec).get_spec()
+        fleet_size = max(self.fleet.count_eligible_phones(spec), spec.clients_per_round)
+        return msgspec.structs.replace(spec, fleet_size=spec.fleet_size or fleet_size)
 
     def create_policy(self) -> PrivacyPolicy:
-        """Return the production policy, or for real training the demo's. It permits what [job] states."""
-        spec, policy = self.create_job_spec(), DEMO_POLICY
+        """Return the production policy, or for real training the demo's. It permits what the jobs state."""
+        specs, policy = list(map(self.create_job_spec, self.list_job_ids())), DEMO_POLICY
         if self.is_synthetic:
             policy = PrivacyPolicy()
-            if spec.clients_per_round < policy.min_sum_size:
-                policy = PrivacyPolicy(
-                    min_sum_size=max(spec.clients_per_round // 2, DEMO_POLICY.min_sum_size)
-                )
-        if float(spec.privacy_epsilon or 0) > policy.job_epsilon:
-            policy = msgspec.structs.replace(policy, max_epsilon=spec.privacy_epsilon)
-        if not spec.secure_aggregation:
-            policy = msgspec.structs.replace(policy, max_epsilon="inf", allow_plain_updates=True)
+            if (cohort_size := min(spec.clients_per_round for spec in specs)) < policy.min_sum_size:
+                policy = PrivacyPolicy(min_sum_size=max(cohort_size // 2, DEMO_POLICY.min_sum_size))
+        for spec in specs:
+            if float(spec.privacy_epsilon or 0) > policy.job_epsilon:
+                policy = msgspec.structs.replace(policy, max_epsilon=spec.privacy_epsilon)
+            if not spec.secure_aggregation:
+                policy = msgspec.structs.replace(policy, max_epsilon="inf", allow_plain_updates=True)
         return policy
+
+    def _check_other_job(self, name: str, job_id: str) -> None:
+        if not self.is_synthetic:
+            raise ValueError("other_jobs needs a synthetic model")
+        start_round = self._get_job_keys(job_id).get("start_round", 1)
+        if type(start_round) is not int or not 1 <= start_round <= self.rounds:
+            raise ValueError(f"{name}.start_round ({start_round!r}) must be from 1 to rounds ({self.rounds})")
+        try:
+            self.create_job_spec(job_id)
+        except msgspec.ValidationError as error:
+            raise ValueError(f"{name}: {explain_error(error, WrittenJobSpec)}") from error
 
     def _check_fault(self, index: int, fault: Fault) -> None:
         if fault.round > self.rounds:

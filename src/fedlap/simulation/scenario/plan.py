@@ -1,6 +1,5 @@
 """What a run fixes before it starts: phone profiles and the placement of processes."""
 
-import functools
 import ipaddress
 import itertools
 import math
@@ -10,6 +9,8 @@ from statistics import NormalDist
 from typing import Literal
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.protocol.errors import NotFoundError
@@ -17,26 +18,37 @@ from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.simulation.network.shaping import compute_max_segment_count
 from fedlap.simulation.network.sites import SiteAddresses
-from fedlap.simulation.scenario import Scenario
+from fedlap.simulation.scenario import JOB_ID, Scenario
 
-JOB_ID = "simulation"
 _EXAMPLE_SIGMA = 1.0
+_NORMAL = NormalDist()
 
 ServerRole = Literal["coordinator", "aggregator", "key_holder"]
 
 # Reserved addresses, which no real host has. Each worker has a part of every site's subnet.
 PHONE_NETWORK = ipaddress.IPv4Network("240.0.0.0/5")
 SITE_NETWORKS = tuple(PHONE_NETWORK.subnets(new_prefix=8))
-_WORKER_PREFIX_LENGTH = 20
-MAX_PHONES_PER_WORKER = 2 ** (32 - _WORKER_PREFIX_LENGTH) - 2
-MAX_WORKERS = 2 ** (_WORKER_PREFIX_LENGTH - SITE_NETWORKS[0].prefixlen)
+MAX_WORKERS = 4096
+
+PhoneRows = NDArray[np.void]
+PHONE_ROW = np.dtype(
+    [
+        ("index", "i4"),
+        ("worker_index", "i4"),
+        ("group_index", "i4"),
+        ("address", "u4"),  # Every socket of the phone binds it. 0 without namespaces.
+        ("link_factor", "f8"),
+        ("downlink_bytes_per_second", "f8"),
+        ("speed", "f8"),
+        ("example_count", "i8"),
+    ]
+)
 
 
 class PhoneProfile(msgspec.Struct, frozen=True, kw_only=True):
+    """A row of the phone table as an object."""
+
     client_id: str
-    worker_index: int
-    source_address: str | None
-    """The address that every socket of the phone binds. None if links are not shaped."""
     link_factor: float
     """Link rates relative to the median phone."""
     downlink_bytes_per_second: float
@@ -85,8 +97,8 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     def worker_count(self) -> int:
         return len(self.worker_host_indices)
 
-    def create_job_descriptor(self) -> JobDescriptor:
-        return create_job_descriptor(self.scenario, self.model)
+    def create_job_descriptor(self, job_id: str = JOB_ID) -> JobDescriptor:
+        return create_job_descriptor(self.scenario, self.model, job_id)
 
     def get_host_index(self, address: str) -> int:
         if address not in self.host_addresses:
@@ -109,16 +121,30 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         return [index for index, host in enumerate(self.worker_host_indices) if host == host_index]
 
     def list_client_ids(self, host_indices: Collection[int]) -> set[str]:
-        phones = self.create_phone_profiles() if host_indices else []
-        return {
-            item.client_id for item in phones if self.worker_host_indices[item.worker_index] in host_indices
-        }
+        if not (worker_indices := [index for host in host_indices for index in self.list_workers(host)]):
+            return set()
+        rows = self.create_phone_table()
+        return set(map(get_client_id, rows["index"][np.isin(rows["worker_index"], worker_indices)]))
 
     def needs_router(self, host_index: int) -> bool:
         """Return whether the host's processes run in private network namespaces."""
         return self.is_isolated or (self.shaping == "tc" and host_index in self.worker_host_indices)
 
     def create_phone_profiles(self) -> list[PhoneProfile]:
+        return [
+            PhoneProfile(
+                client_id=get_client_id(index),
+                link_factor=link_factor,
+                downlink_bytes_per_second=rate,
+                uplink_bytes_per_second=rate * self.scenario.fleet.uplink_factor,
+                speed=speed,
+                example_count=example_count,
+            )
+            for index, *_, link_factor, rate, speed, example_count in self.create_phone_table().tolist()
+        ]
+
+    def create_phone_table(self) -> PhoneRows:
+        """Return one PHONE_ROW per phone, in the order of their indices."""
         fleet, spec = self.scenario.fleet, self.scenario.create_job_spec()
         phone_count = fleet.population
         generator = random.Random(f"{self.scenario.seed}/phones")
@@ -131,21 +157,15 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         if fleet.median_example_count:
             factors = _draw_log_normal(generator, phone_count, _EXAMPLE_SIGMA)
             example_counts = [max(round(fleet.median_example_count * factor), 1) for factor in factors]
-        median_rate = self._compute_median_downlink_rate()
-        slots = self._assign_workers([median_rate * factor for factor in link_factors])
-        return [
-            PhoneProfile(
-                client_id=get_client_id(index),
-                worker_index=slots[index][0],
-                source_address=self._get_source_address(index, *slots[index]),
-                link_factor=link_factors[index],
-                downlink_bytes_per_second=median_rate * link_factors[index],
-                uplink_bytes_per_second=median_rate * link_factors[index] * fleet.uplink_factor,
-                speed=speeds[index],
-                example_count=min(2**31, math.ceil(example_counts[index])),
-            )
-            for index in range(phone_count)
-        ]
+        rows = np.zeros(phone_count, PHONE_ROW)
+        rows["index"], rows["link_factor"], rows["speed"] = np.arange(phone_count), link_factors, speeds
+        rows["example_count"] = np.minimum(np.ceil(example_counts), 2**31)
+        rows["downlink_bytes_per_second"] = self._compute_median_downlink_rate() * rows["link_factor"]
+        group_stops = np.round(phone_count * np.cumsum([group.share for group in fleet.groups]))
+        order = np.random.default_rng(self.scenario.seed).permutation(phone_count)
+        rows["group_index"] = group_stops.searchsorted(order, "right")
+        self._assign_workers(rows)
+        return rows
 
     def compute_slowest_link_rate(self) -> float:
         """Return the lowest rate of any phone in either direction, or 0 if links are not shaped."""
@@ -160,28 +180,26 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
         block_size_bytes = sum(block.size_bytes for block in blocks) / len(blocks)
         return block_size_bytes / (self.scenario.fleet.transfer_ratio * self.train_seconds)
 
-    def _assign_workers(self, rates: Sequence[float]) -> dict[int, tuple[int, int]]:
-        """Return each phone's worker and its position there.
+    def _assign_workers(self, rows: PhoneRows) -> None:
+        """A worker's slowest link sets the size of its GSO packets, so similar links go together."""
+        segment_counts = list(map(compute_max_segment_count, rows["downlink_bytes_per_second"].tolist()))
+        order = np.argsort(segment_counts, kind="stable")
+        bounds = [len(rows) * worker // self.worker_count for worker in range(self.worker_count + 1)]
+        for worker_index, (start, stop) in enumerate(itertools.pairwise(bounds)):
+            indices = order[start:stop]
+            rows["worker_index"][indices] = worker_index
+            if self.shaping == "tc" or self.is_isolated:
+                addresses = np.array([int(item[1]) for item in self.list_worker_networks(worker_index)])
+                rows["address"][indices] = addresses[indices % len(addresses)] + np.arange(stop - start)
 
-        A worker's slowest link sets the size of its GSO packets, so similar links go together.
-        """
-        indices = sorted(range(len(rates)), key=lambda index: compute_max_segment_count(rates[index]))
-        bounds = [len(rates) * worker // self.worker_count for worker in range(self.worker_count + 1)]
-        return {
-            index: (worker, position)
-            for worker, (start, stop) in enumerate(itertools.pairwise(bounds))
-            for position, index in enumerate(indices[start:stop])
-        }
-
-    def _get_source_address(self, phone_index: int, worker_index: int, position: int) -> str | None:
-        if self.shaping == "none" and not self.is_isolated:
-            return None
-        return str(get_worker_network(worker_index, phone_index % self.scenario.cluster.sites)[position + 1])
+    def list_worker_networks(self, worker_index: int) -> list[ipaddress.IPv4Network]:
+        sites = range(self.scenario.cluster.sites)
+        return [get_worker_network(worker_index, site, self.worker_count) for site in sites]
 
 
-def create_job_descriptor(scenario: Scenario, model: ImportedModel) -> JobDescriptor:
+def create_job_descriptor(scenario: Scenario, model: ImportedModel, job_id: str = JOB_ID) -> JobDescriptor:
     """Return the job as the service will plan it, apart from its key and its grid."""
-    job = create_descriptor(JOB_ID, scenario.create_job_spec(), model.layout)
+    job = create_descriptor(job_id, scenario.create_job_spec(job_id), model.layout)
     return add_masking(job, scenario.create_policy(), BLANK_KEY) if job.spec.secure_aggregation else job
 
 
@@ -189,15 +207,21 @@ def get_client_id(phone_index: int) -> str:
     return f"phone-{phone_index}"
 
 
-@functools.cache
-def get_worker_network(worker_index: int, site_index: int = 0) -> ipaddress.IPv4Network:
+def get_phone_index(client_id: str) -> int:
+    return int(client_id.removeprefix("phone-"))
+
+
+def get_worker_network(
+    worker_index: int, site_index: int = 0, worker_count: int = MAX_WORKERS
+) -> ipaddress.IPv4Network:
     """Return the subnet of the source addresses of one worker's phones at one site."""
-    address = SITE_NETWORKS[site_index][worker_index << (32 - _WORKER_PREFIX_LENGTH)]
-    return ipaddress.IPv4Network((address, _WORKER_PREFIX_LENGTH))
+    network = SITE_NETWORKS[site_index]
+    prefix_length = network.prefixlen + (worker_count - 1).bit_length()
+    return ipaddress.IPv4Network((network[worker_index << (32 - prefix_length)], prefix_length))
 
 
 def _compute_quantile(index: int, count: int, sigma: float) -> float:
-    return math.exp(sigma * NormalDist().inv_cdf((index + 0.5) / count))
+    return math.exp(sigma * _NORMAL.inv_cdf((index + 0.5) / count))
 
 
 def _draw_log_normal(generator: random.Random, count: int, sigma: float) -> Sequence[float]:
