@@ -19,3 +19,20 @@ and one with a single chat cannot train with probability 0.1; it logs that. A re
 a chat that release 0.4.0 trained, which matters only for the evaluation of a continuation of that job.
 
 An evaluation draws 128 to 256 tokens from the held-out chats, anew for each round. The pairing makes a fixed example unnecessary, and its error would never average out.
+
+## An application that opens every chat alike
+
+A model tester found that such an application holds out nothing or, one time in ten, trains nothing on any phone. No function of one chat can fix that and also keep whole chats on one side:
+a chat's side must survive its truncation to the opening.
+
+I expected that holding out single replies, each by its own hash, would be the general answer. But a reply whose chat is otherwise trained looks better than it is.
+[Two runs](experiments/training/held_out_unit.py) on SmolLM2 trained opposite halves of 200 chats without noise, so that each held-out reply was measured in both roles:
+
+| Gain in nats after pass | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| The rest of its chat is trained | 0.671 | 0.471 | 0.162 | -0.240 |
+| Its whole chat is held out | 0.642 | 0.441 | 0.044 | -0.290 |
+
+That bias of 0.03 to 0.12 nats is at least the self-pause's margin, and would affect every application. So whole chats stay, and only the harmful case has a rule:
+if a held-out opening begins most of a client's chats, with four different continuations, the second exchange decides. As a file grows, that only moves chats into training.
+The reverse rule, for a trained opening, would hold out chats that were already trained; such a job's status says that no check is possible. Deleting most of those chats can still hold out a trained one.

@@ -95,8 +95,12 @@ def test_a_tenth_of_the_chats_is_held_out_although_all_have_the_same_question(tm
     assert 2650 < create_dataset(write_records(tmp_path / "chats", records)).count_examples() < 2750
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first exchange decides the side")
-@pytest.mark.parametrize("is_opening_held_out", [False, True])
+_ALL_TRAINED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a trained opening holds out no chat"
+)
+
+
+@pytest.mark.parametrize("is_opening_held_out", [pytest.param(False, marks=_ALL_TRAINED), True])
 def test_chats_that_all_share_their_first_exchange_are_split(tmp_path, is_opening_held_out):
     def count_trained_examples(chats):
         path = write_records(tmp_path / "chats", [{"messages": create_messages(*chat)} for chat in chats])

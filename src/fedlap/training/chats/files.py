@@ -15,14 +15,17 @@ import numpy as np
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.wording import format_count
 from fedlap.training.chats.formats import Chat, parse_chat
-from fedlap.training.chats.held_out import list_held_out_replies
+from fedlap.training.chats.held_out import compute_held_out_key, select_held_out_keys
 from fedlap.training.chats.lines import enumerate_lines, is_truncated_record, open_lines, strip_line
 from fedlap.training.chats.record_fields import quote_name
 
 logger = logging.getLogger(__name__)
 
 _INDEX_DTYPE = np.dtype(
-    [(name, np.int64) for name in ("key", "offset", "line_number", "reply_count", "is_held_out")]
+    [
+        (name, np.int64)
+        for name in ("key", "offset", "line_number", "reply_count", "held_out_key", "is_held_out")
+    ]
 )
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _STALE_SIGNATURE = (0,)
@@ -175,7 +178,8 @@ class ChatFile:
     def _build_index(self) -> str | None:
         """Parse the lines whose content is new. Return why a line was omitted, if one was."""
         order = self.index["key"].argsort()
-        known_keys, known_fields = self.index["key"][order], self.index[["reply_count", "is_held_out"]][order]
+        known_keys = self.index["key"][order]
+        known_fields = self.index[["reply_count", "held_out_key"]][order]
         values, offset, skipped = array("q"), 0, SkippedReplies()
         error_count, first_error, problem = 0, None, None
         with open_lines(self._path) as file:
@@ -183,7 +187,7 @@ class ChatFile:
                 key, line_offset, offset = _compute_key(line), offset, offset + len(line)
                 position = known_keys.searchsorted(key)
                 if position < known_keys.size and known_keys[position] == key:
-                    values.extend((key, line_offset, line_number, *known_fields[position]))
+                    values.extend((key, line_offset, line_number, *known_fields[position], 0))
                     continue
                 try:
                     chat = _parse_line(self._path, line, line_number)
@@ -194,13 +198,14 @@ class ChatFile:
                         error_count, first_error = error_count + 1, first_error or str(error)
                     continue
                 if self._client_id in (None, chat.client_id):
-                    is_held_out = bool(list_held_out_replies(chat))
-                    values.extend((key, line_offset, line_number, len(chat.reply_indexes), is_held_out))
+                    held_out_key = compute_held_out_key(chat)
+                    values.extend((key, line_offset, line_number, len(chat.reply_indexes), held_out_key, 0))
                     skipped.record_chat(chat)
                 else:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
         self.index = np.frombuffer(values, _INDEX_DTYPE)
+        self.index["is_held_out"] = select_held_out_keys(self.index["held_out_key"])
         skipped.log_causes()
         if np.count_nonzero(self.index["reply_count"]) == self.index["is_held_out"].sum() > 0:
             logger.warning("every chat with a reply is held out, so training waits for more chats")

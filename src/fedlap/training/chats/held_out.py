@@ -3,36 +3,70 @@
 import hashlib
 from collections.abc import Iterable
 from dataclasses import replace
+from itertools import compress
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chats.formats import Chat
 
 HELD_OUT_INTERVAL = 10
 """One chat in this many is held out."""
+_KEY_BASE = 2**31
+# Fewer different continuations of one opening may be edits of one chat.
+_MIN_COMMON_COUNT = 4
+
+
+def _hash_exchange(chat: Chat, start: int) -> tuple[int, int] | None:
+    """Return the hash of the first user message from `start` with its reply, and that reply's index."""
+    roles = [message["role"] for message in chat.messages]
+    if "user" not in roles[start:] or "assistant" not in roles[(start := roles.index("user", start)) :]:
+        return None
+    stop = roles.index("assistant", start)
+    words = [chat.messages[index]["content"].casefold().split() for index in (start, stop)]
+    return int.from_bytes(hashlib.sha256(msgspec.json.encode(words)).digest()), stop
 
 
 def list_held_out_replies(chat: Chat) -> list[int]:
-    """Return the indexes of the replies to evaluate. A chat that has any is never trained.
+    """Return the indexes of the replies to evaluate, or none if the chat is trained in every file.
 
     Only the opening decides: the first user message and the reply to it. So a chat, its copies and its later
     edits are all on the same side, on every device. A greeting before the opening is never evaluated.
     """
-    roles = [message["role"] for message in chat.messages]
-    if "user" not in roles or "assistant" not in roles[(start := roles.index("user")) :]:
+    if (opening := _hash_exchange(chat, 0)) is None or opening[0] % HELD_OUT_INTERVAL:
         return []
-    opening = (chat.messages[index] for index in (start, roles.index("assistant", start)))
-    words = [message["content"].casefold().split() for message in opening]
-    if int.from_bytes(hashlib.sha256(msgspec.json.encode(words)).digest()) % HELD_OUT_INTERVAL:
-        return []
-    return [index for index in chat.reply_indexes if index > start]
+    return [index for index in chat.reply_indexes if index >= opening[1]]
+
+
+def compute_held_out_key(chat: Chat) -> int:
+    """Return 0 for a chat without held-out replies, else short hashes of its first two exchanges."""
+    if not list_held_out_replies(chat) or (opening := _hash_exchange(chat, 0)) is None:
+        return 0
+    second_hash, _ = _hash_exchange(chat, opening[1]) or (0, 0)
+    return (opening[0] % _KEY_BASE + 1) * _KEY_BASE + second_hash % _KEY_BASE
+
+
+def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Return which of one client's chats are held out.
+
+    If an application opens most chats alike, their second exchange decides, or nothing would be trained.
+    """
+    is_common = keys // _KEY_BASE == np.median(keys // _KEY_BASE if keys.size else 0)
+    is_common &= 2 * is_common.sum() > keys.size and np.unique(keys[is_common]).size >= _MIN_COMMON_COUNT
+    return np.asarray(np.where(is_common, keys % _KEY_BASE % HELD_OUT_INTERVAL == 0, keys), np.bool_)
 
 
 def select_held_out_chats(chats: Iterable[Chat]) -> list[Chat]:
     """Return the chats that clients hold out, each with only the replies that they evaluate."""
+    client_chats: dict[str | None, list[Chat]] = {}
+    for chat in chats:
+        client_chats.setdefault(chat.client_id, []).append(chat)
     selected = [
-        replace(chat, reply_indexes=indexes) for chat in chats if (indexes := list_held_out_replies(chat))
+        replace(chat, reply_indexes=list_held_out_replies(chat))
+        for group in client_chats.values()
+        for chat in compress(group, select_held_out_keys(np.array(list(map(compute_held_out_key, group)))))
     ]
     if not selected:
         raise InvalidInputError(
