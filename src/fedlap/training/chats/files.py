@@ -13,7 +13,9 @@ from pathlib import Path
 import numpy as np
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.wording import format_count
+from fedlap.training.chats.dates import INVALID_DAY, INVALID_DAY_CAUSE
 from fedlap.training.chats.formats import Chat, parse_chat
 from fedlap.training.chats.held_out import compute_held_out_key, select_held_out_keys
 from fedlap.training.chats.lines import enumerate_lines, is_truncated_record, open_lines, strip_line
@@ -21,11 +23,9 @@ from fedlap.training.chats.record_fields import quote_name
 
 logger = logging.getLogger(__name__)
 
+_CONTENT_FIELDS = ["reply_count", "held_out_key", "creation_day"]
 _INDEX_DTYPE = np.dtype(
-    [
-        (name, np.int64)
-        for name in ("key", "offset", "line_number", "reply_count", "held_out_key", "is_held_out")
-    ]
+    [(name, np.int64) for name in ("key", "offset", "line_number", *_CONTENT_FIELDS, "is_held_out")]
 )
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _STALE_SIGNATURE = (0,)
@@ -124,7 +124,7 @@ class SkippedReplies:
 class ChatFile:
     """An index of the chats in a file that another program appends to, rewrites or deletes.
 
-    It holds 40 bytes per chat and no text, except for the formats that open_lines converts in memory.
+    It holds 56 bytes per chat and no text, except for the formats that open_lines converts in memory.
     Invalid lines are skipped, because an interrupted append leaves one in the middle of the file later.
     """
 
@@ -134,10 +134,23 @@ class ChatFile:
         self._converted_content: bytes | None = None
         self._signature: tuple[int, ...] = _STALE_SIGNATURE
         self._signature = self._read_signature()
-        self.index = np.empty(0, _INDEX_DTYPE)
-        """One row per chat, in file order. `key` identifies the content. refresh_index replaces it."""
+        self._periods: Periods = ()
+        self.index = self._all_rows = np.empty(0, _INDEX_DTYPE)
+        """One row per selected chat, in file order. `key` identifies the content. A change replaces it."""
         if (problem := self._build_index()) and not self.index.size:
             raise InvalidInputError(problem)
+
+    def select_periods(self, periods: Periods) -> None:
+        """Restrict `index` to the chats of `periods`. An empty tuple selects every chat."""
+        self._periods, index = periods, self._all_rows
+        if periods:
+            days = [day for name in periods for day in parse_period(name).days]
+            if invalid_lines := index["line_number"][index["creation_day"] == INVALID_DAY].tolist():
+                count = format_count(len(invalid_lines), "chat", "chats")
+                logger.warning("skipped %s, from line %d: %s", count, invalid_lines[0], INVALID_DAY_CAUSE)
+            index = index[np.isin(index["creation_day"], days)]
+        index["is_held_out"] = select_held_out_keys(index["held_out_key"])
+        self.index = index
 
     def refresh_index(self) -> None:
         """Index the file again if it has changed. An unreadable file has no chats."""
@@ -146,9 +159,9 @@ class ChatFile:
                 self._signature = signature
                 self._build_index()
         except (OSError, InvalidInputError) as error:
-            if self.index.size:
+            if self._all_rows.size:
                 logger.warning("the chat file is unreadable, so training stops until it changes: %s", error)
-                self.index = self.index[:0].copy()
+                self.index = self._all_rows = self.index[:0].copy()
             self._signature, self._converted_content = _STALE_SIGNATURE, None
 
     def read_chat(self, row: np.void) -> Chat | None:
@@ -177,9 +190,8 @@ class ChatFile:
 
     def _build_index(self) -> str | None:
         """Parse the lines whose content is new. Return why a line was omitted, if one was."""
-        order = self.index["key"].argsort()
-        known_keys = self.index["key"][order]
-        known_fields = self.index[["reply_count", "held_out_key"]][order]
+        order = self._all_rows["key"].argsort()
+        known_keys, known_fields = self._all_rows["key"][order], self._all_rows[_CONTENT_FIELDS][order]
         values, offset, skipped = array("q"), 0, SkippedReplies()
         error_count, first_error, problem = 0, None, None
         with open_lines(self._path) as file:
@@ -198,14 +210,14 @@ class ChatFile:
                         error_count, first_error = error_count + 1, first_error or str(error)
                     continue
                 if self._client_id in (None, chat.client_id):
-                    held_out_key = compute_held_out_key(chat)
-                    values.extend((key, line_offset, line_number, len(chat.reply_indexes), held_out_key, 0))
+                    fields = len(chat.reply_indexes), compute_held_out_key(chat), chat.creation_day
+                    values.extend((key, line_offset, line_number, *fields, 0))
                     skipped.record_chat(chat)
                 else:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
-        self.index = np.frombuffer(values, _INDEX_DTYPE)
-        self.index["is_held_out"] = select_held_out_keys(self.index["held_out_key"])
+        self._all_rows = np.frombuffer(values, _INDEX_DTYPE)
+        self.select_periods(self._periods)
         skipped.log_causes()
         if np.count_nonzero(self.index["reply_count"]) == self.index["is_held_out"].sum() > 0:
             logger.warning("every chat with a reply is held out, so training waits for more chats")

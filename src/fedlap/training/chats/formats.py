@@ -10,6 +10,8 @@ from typing import Any
 
 import msgspec
 
+from fedlap.protocol.periods import UNDATED_DAY
+from fedlap.training.chats.dates import parse_creation_day
 from fedlap.training.chats.record_fields import (
     DECODER,
     Fields,
@@ -285,6 +287,7 @@ class Chat:
     """The JSON that the chat was parsed from, on one line."""
     ignored_fields: tuple[str, ...] = ()
     """The names of the unread fields that hold numbers or labels."""
+    creation_day: int = UNDATED_DAY
 
 
 def parse_chat(line: bytes, line_number: int) -> Chat:
@@ -296,6 +299,7 @@ def parse_chat(line: bytes, line_number: int) -> Chat:
     is_target, client_id = _read_target_flags(record), record.take_value(str | int | float, "client_id")
     if isinstance(client_id, float):  # pandas writes 7 as 7.0 if a value is missing.
         client_id = str(client_id).removesuffix(".0")
+    day = parse_creation_day(record.unread.pop("created_at", None))
     ignored_fields: dict[str, None] = {}
     reply_indexes, problem = [], _find_lost_text(record, ignored_fields)
     for index, turn in enumerate(turns):
@@ -306,4 +310,6 @@ def parse_chat(line: bytes, line_number: int) -> Chat:
         if is_reply and is_target and turn.is_target and index and not problem:
             reply_indexes.append(index)
     messages, client_id = [turn.message for turn in turns], None if client_id is None else str(client_id)
-    return Chat(line_number, client_id, messages, reply_indexes, arguments, problem, line, (*ignored_fields,))
+    return Chat(
+        line_number, client_id, messages, reply_indexes, arguments, problem, line, (*ignored_fields,), day
+    )

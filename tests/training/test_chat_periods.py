@@ -1,0 +1,61 @@
+"""Only a chat's created_at decides which jobs read it."""
+
+import time
+
+import pytest
+
+from fedlap.training.chats.files import ChatFile
+from tests.support.checkpoints import create_messages
+from tests.training.test_held_out import write_records
+
+PERIODS = ("undated", "2026-12", "2027-01", "2027-02")
+
+
+@pytest.fixture(params=["Pacific/Kiritimati", "Pacific/Pago_Pago"])
+def time_zone(request):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TZ", request.param)
+        time.tzset()
+        yield
+    time.tzset()
+
+
+@pytest.mark.parametrize(
+    ("created_at", "expected"),
+    [
+        ("2027-01-01T00:00:00Z", ["2027-01"]),
+        ("2027-01-31 23:59:59.999999999", ["2027-01"]),
+        ("2027-01-01", ["2027-01"]),
+        ("2027-01-01T00:30:00+01:00", ["2026-12"]),
+        (1801439999.5, ["2027-01"]),
+        (1801440000, ["2027-02"]),
+        (None, ["undated"]),
+        ("", ["undated"]),
+        *((value, []) for value in (1801440000000, "01/02/2027", True, {}, 1e300, "0001-01-01T00:00+01:00")),
+    ],
+)
+def test_a_chat_is_in_at_most_one_period(tmp_path, time_zone, caplog, created_at, expected):
+    record = {"messages": create_messages("a", "b"), "created_at": created_at}
+    file = ChatFile(write_records(tmp_path / "chats", [record]))
+
+    def count_chats(*periods):
+        file.select_periods(periods)
+        return file.index["reply_count"].sum()
+
+    assert [name for name in PERIODS if count_chats(name)] == expected
+    assert ("`created_at` is neither" in caplog.text) == (not expected)
+    assert count_chats() == 1
+
+
+def test_chats_of_other_periods_change_no_selected_row(tmp_path):
+    def create_record(index, day):
+        return {"messages": create_messages("a", f"b{index}"), "created_at": day}
+
+    records = [create_record(index, "2027-01-15") for index in range(50)]
+    file = ChatFile(path := write_records(tmp_path / "chats", records))
+    file.select_periods(("2027-01", "2027-03"))
+    expected = file.index.tolist()
+    write_records(path, records + [create_record(index, "2027-02-15") for index in range(500)])
+    file.refresh_index()
+
+    assert file.index.tolist() == expected and len(expected) == 50
