@@ -103,7 +103,7 @@ def create_history(store: BlobStore, job_count: int, round_count: int, revocatio
         is_last = index == job_count - 1
         for _ in range(round_count - (MEASURED_ROUNDS if is_last else 1)):
             job = record_version(job, *write_round(job, store))
-        state = replace(state, jobs=(*state.jobs, job), current_job_id=job.job_id)
+        state = replace(state, jobs=(*state.jobs, job))
         state = state if is_last else state.replace_job(control_job(job, "cancel"))
     return state
 
@@ -129,7 +129,7 @@ async def take_over(replicas: list[tuple[ReplicationService, LocalBlobs]]) -> tu
     service, blobs = leaders[0]
     leadership = await service.acquire_leadership()
     store = StateStore(leadership, blobs, await blobs.codec.decode_state(leadership.payload))
-    await blobs.load_current_chain(store.state.jobs[-1])
+    await blobs.load_followed_chain(store.state.jobs[-1])
     return store, blobs
 
 
@@ -139,7 +139,7 @@ async def measure_cluster(directories: list[Path]) -> dict[str, float]:
         replicas = [await stack.enter_async_context(run_replica(directory)) for directory in directories]
         store, blobs = await take_over(replicas)
         for _, other_blobs in replicas:
-            await other_blobs.load_current_chain(store.state.jobs[-1])
+            await other_blobs.load_followed_chain(store.state.jobs[-1])
         start_seconds = time.perf_counter() - start_time
         record_path = blobs.store.directory.parent / state_files.RECORD_FILE_NAME
         commit_seconds, record_sizes, view_sizes, start_cpu = [], [], [], time.process_time()

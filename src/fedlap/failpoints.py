@@ -38,6 +38,8 @@ STEPS_BY_PHASE: dict[str, tuple[str, ...]] = {
 
 current_round: ContextVar[int | None] = ContextVar("current_round", default=None)
 """Round number for steps in code that does not know rounds, such as replication."""
+current_job_id: ContextVar[str | None] = ContextVar("current_job_id", default=None)
+"""The job of the step's round."""
 step_times: ContextVar[dict[str, float] | None] = ContextVar("step_times", default=None)
 """Receives the monotonic time at which this context last reached each step."""
 

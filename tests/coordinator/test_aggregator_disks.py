@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedlap import failpoints
 from fedlap.aggregation import create_scheme
 from fedlap.codec.update import compute_update_size
-from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.aggregators.pool import AggregatorPool, IncompleteRound
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.diagnosis import diagnose_cluster
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
@@ -119,6 +119,9 @@ async def test_plain_job_finishes_although_each_spool_holds_one_update(tmp_path)
     assert [item.counted_count for item in status.history] == [4, 4]
 
 
+ROUND = IncompleteRound("job", 1)
+
+
 def create_pool():
     store = SimpleNamespace(state=SimpleNamespace(aggregator_urls={}, draining_node_ids=()))
     return AggregatorPool(AggregatorRegistry(lambda identity: False), store, None)
@@ -136,37 +139,35 @@ def create_merges(client_ids, duplicate_ids=""):
 
 def test_merged_copy_of_a_duplicate_is_kept():
     pool = create_pool()
-    pool.incomplete_round = ("job", 1)
     for node_id, merged_ids in (("first", ""), ("second", "a")):
         record_status(pool, node_id, "ab", merged_ids=merged_ids, can_merge=True)
-    assert pool.assign_merges("first") == create_merges("b", "a")
-    assert pool.find_storage_outage() is None
+    assert pool.assign_merges("first", [ROUND]) == create_merges("b", "a")
+    assert pool.find_storage_outage(ROUND) is None
 
 
 def test_no_update_is_merged_at_two_aggregators():
     pool = create_pool()
-    pool.incomplete_round = ("job", 1)
     record_status(pool, "first", "a")
     record_status(pool, "second", "b")
-    assert pool.assign_merges("second") == create_merges("b")
+    assert pool.assign_merges("second", [ROUND]) == create_merges("b")
     record_status(pool, "first", "b")  # The reply of "second" has not arrived.
-    assert pool.assign_merges("first") == create_merges("a", "b")
+    assert pool.assign_merges("first", [ROUND]) == create_merges("a", "b")
     pool.drop_aggregator("second", "it has a new incarnation")
-    assert pool.assign_merges("first") == {}
+    assert pool.assign_merges("first", [ROUND]) == {}
     record_status(pool, "second", "b", merged_ids="b")
-    assert pool.assign_merges("first") == create_merges("a", "b")
+    assert pool.assign_merges("first", [ROUND]) == create_merges("a", "b")
 
 
 def test_duplicates_are_dropped_only_while_no_aggregator_has_room_for_a_round_that_needs_it():
     pool = create_pool()
 
     def get_decisions():
-        return pool.find_storage_outage() is not None, *map(pool.assign_merges, ("first", "second"))
+        merges = (pool.assign_merges(node_id, [ROUND]) for node_id in ("first", "second"))
+        return pool.find_storage_outage(ROUND) is not None, *merges
 
     record_status(pool, "first", "ab")
     record_status(pool, "second", "bc")
-    assert get_decisions() == (False, {}, {})
-    pool.incomplete_round = ("job", 1)
+    assert pool.assign_merges("first", []) == {}
     assert get_decisions() == (True, create_merges("ab"), create_merges("c", "b"))
     record_status(pool, "first", "", None)
     assert get_decisions() == (False, {}, {})
@@ -182,4 +183,4 @@ def test_stripes_stay_limited_while_no_aggregator_accepts_uploads(cause):
     if cause == "lost":
         pool.drop_aggregator("first", "it does not answer")
     expected_count = job.scheme.widths[-1 if cause == "lost" else 3]
-    assert count_storable_stripes(job.descriptor, 1, 1, pool.list_spool_limits()) == expected_count
+    assert count_storable_stripes(job.descriptor, 1, 1, pool.list_spool_limits("job")) == expected_count

@@ -37,7 +37,7 @@ def create_state(job_count, round_count, revocation_count):
         for index in range(job_count)
     )
     revocations = Log(f"subject:{index:06}" for index in range(revocation_count))
-    return ServiceState(jobs=jobs, current_job_id="job-0", revocations=revocations)
+    return ServiceState(jobs=jobs, revocations=revocations)
 
 
 async def measure_commits(state):
@@ -107,7 +107,7 @@ async def test_replicas_keep_repair_and_release_a_history_and_a_successor_reads_
         leader, leadership = await find_leader(services)
         job = await asyncio.to_thread(write_job, leader.blobs, 2 * SEGMENT_LENGTH + 20)
         store = StateStore(leadership, replicas[leader], ServiceState())
-        await store.update_state(lambda state: replace(state, jobs=(job,), current_job_id=job.job_id))
+        await store.update_state(lambda state: replace(state, jobs=(job,)))
         history = {
             job.manifest_digests.head.digest,
             job.manifest_digests.head.previous.digest,
@@ -131,11 +131,9 @@ async def test_replicas_keep_repair_and_release_a_history_and_a_successor_reads_
         with monkeypatch.context() as patch:
             patch.setattr(successor.blobs, "read_blob", lambda digest: pytest.fail(f"read {digest}"))
             state = await blobs.codec.decode_state(leadership.payload)
-            assert (await blobs.load_current_chain(state.jobs[0])).digests == list(job.manifest_digests)
+            assert (await blobs.load_followed_chain(state.jobs[0])).digests == list(job.manifest_digests)
 
-        await StateStore(leadership, blobs, state).update_state(
-            lambda state: replace(state, jobs=(), current_job_id=None)
-        )
+        await StateStore(leadership, blobs, state).update_state(lambda state: replace(state, jobs=()))
         await wait_until(lambda: not history & follower.blobs.list_digests())
 
 

@@ -4,14 +4,16 @@ from msgspec.structs import replace
 from fedlap.coordinator.state.encoding import StateCodec
 from fedlap.coordinator.state.service_state import (
     MAX_QUEUED_JOBS,
+    MAX_STARTED_JOBS,
     Cohort,
     ServiceState,
     add_job,
     control_job,
     record_cohorts,
     record_version,
-    start_next_job,
+    start_queued_jobs,
 )
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import ConflictError
 from tests.coordinator.jobs import create_change, create_job, create_summary
 
@@ -25,7 +27,7 @@ def commit_round(job, block=0):
 
 def test_a_master_copy_is_released_with_its_successor():
     job = commit_round(commit_round(commit_round(create_job()[1], block=0), block=1), block=0)
-    state = ServiceState(jobs=(job,), current_job_id="job")
+    state = ServiceState(jobs=(job,))
     live_blobs = set(StateCodec(None).encode_state(state, lambda digest: False).blobs)
     assert {digest for digest in live_blobs if digest.startswith("master")} == {"master-2", "master-3"}
     assert {"patch-1", "contributors-1", "manifest-1"} <= live_blobs
@@ -44,17 +46,39 @@ def test_versions_cannot_skip_or_follow_a_pause():
         commit_round(control_job(job, "pause"))
 
 
-def test_one_job_runs_and_a_paused_job_keeps_the_others_queued():
+def test_a_paused_job_keeps_only_the_jobs_that_await_it_queued():
     state = ServiceState()
-    for job_id in ("first", "second"):
-        state = start_next_job(add_job(state, create_job(job_id, phase="queued")[1], 10))
+    for job_id, awaited_job_ids in (("first", ()), ("second", ("first",))):
+        job = replace(create_job(job_id, phase="queued")[1], awaited_job_ids=awaited_job_ids)
+        state = start_queued_jobs(add_job(state, job, 10))
     assert [job.phase for job in state.jobs] == ["running", "queued"]
-    state = start_next_job(state.replace_job(control_job(state.jobs[0], "pause")))
-    assert [job.phase for job in state.jobs] == ["paused", "queued"]
-    state = start_next_job(state.replace_job(control_job(state.jobs[0], "cancel")))
-    assert (state.current_job_id, state.jobs[1].phase) == ("second", "running")
+    state = state.replace_job(control_job(state.jobs[0], "pause"))
+    state = start_queued_jobs(add_job(state, create_job("third", phase="queued")[1], 10))
+    assert [job.phase for job in state.jobs] == ["paused", "queued", "running"]
+    state = start_queued_jobs(state.replace_job(control_job(state.jobs[0], "cancel")))
+    assert state.list_running_ids() == ["second", "third"]
     with pytest.raises(ConflictError, match="cannot resume"):
         control_job(state.jobs[0], "resume")
+
+
+@pytest.mark.parametrize(("clients_per_round", "expected_count"), [(2, MAX_STARTED_JOBS), (50_000, 4)])
+def test_jobs_beyond_the_limits_start_when_another_ends(clients_per_round, expected_count):
+    job_ids = [f"job-{index}" for index in range(expected_count + 2)]
+    jobs = (create_job(job_id, phase="queued", clients_per_round=clients_per_round)[1] for job_id in job_ids)
+    state = start_queued_jobs(ServiceState(jobs=tuple(jobs)))
+    assert state.list_running_ids() == job_ids[:-2]
+    state = start_queued_jobs(state.replace_job(control_job(state.jobs[0], "cancel")))
+    assert state.list_running_ids() == job_ids[1:-1]
+
+
+async def test_a_record_keeps_the_order_of_started_and_other_jobs():
+    async def read_blob(digest):
+        return next(data for data in encoded.new_indexes if compute_digest(data) == digest)
+
+    phases = ["running", "finished", "queued", "paused", "running", "cancelled", "running"]
+    jobs = (create_job(f"job-{index}", phase=phase)[1] for index, phase in enumerate(phases))
+    encoded = StateCodec(None).encode_state(state := ServiceState(jobs=tuple(jobs)), lambda digest: False)
+    assert await StateCodec(read_blob).decode_state(encoded.payload) == state
 
 
 def test_a_repeated_submission_adds_no_job_and_the_queue_is_bounded():

@@ -117,7 +117,7 @@ async def test_roles_limit_commands_and_the_log_survives_a_restore(
 
 def test_automatic_pause_is_logged_with_its_reason_and_other_transitions_are_not():
     _, job = create_job()
-    state = ServiceState(jobs=(job,), current_job_id=job.job_id)
+    state = ServiceState(jobs=(job,))
     paused = state.replace_job(control_job(job, "pause", "the loss rose"))
     (entry,) = record_changes(state, paused, SERVICE_ACTOR, 5.0).audit_log
     assert (entry.actor.role, entry.action, entry.detail) == (

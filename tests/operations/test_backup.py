@@ -43,7 +43,7 @@ def commit_job(node_directory, index, lineage=LINEAGE, has_expired_jobs=True):
         permanent_blobs=BlobLog([digest]),
     )
     job = replace(job, phase="running", masters={0: store.write_blob(b"master")})
-    state = ServiceState(jobs=(job,), current_job_id=job.job_id, revocations=Log(["subject:stolen"]))
+    state = ServiceState(jobs=(job,), revocations=Log(["subject:stolen"]))
     if has_expired_jobs:
         state = replace(state, ended_job_ids=Log([f"job-{number}" for number in range(1, index)]))
     record = replace(create_record((7, index), state, store, lambda digest: False), lineage=lineage)

@@ -210,14 +210,14 @@ def test_a_single_coordinator_is_not_told_to_check_ports():
     assert "the ports" not in format_report(diagnose_statuses(create_status(1, "follower")))
 
 
-@pytest.mark.parametrize(("privacy", "halted_job_id"), [("", "job"), (PLAIN_PRIVACY, None)])
-def test_key_holders_halt_only_a_masked_job(privacy, halted_job_id):
+@pytest.mark.parametrize(("privacy", "halted_job_ids"), [("", ("job",)), (PLAIN_PRIVACY, ())])
+def test_key_holders_halt_only_a_masked_job(privacy, halted_job_ids):
     status = replace(
         create_status(1, "leader", [create_health(1)]),
         key_holders=(ReplicaReport("key-holder-1", "", None, "refused"),),
-        job=replace(create_job([6]), privacy=privacy, progress=JobProgress(1, 23)),
+        jobs=(replace(create_job([6]), privacy=privacy, progress=JobProgress(1, 23)),),
     )
-    assert diagnose_statuses(status).halted_job_id == halted_job_id
+    assert diagnose_statuses(status).halted_job_ids == halted_job_ids
 
 
 @pytest.mark.parametrize(
@@ -229,7 +229,7 @@ def test_a_halted_job_has_no_end_time(has_aggregator, privacy, is_halted):
     status = replace(
         create_status(1, "leader", [create_health(1, is_live=has_aggregator)]),
         key_holders=(ReplicaReport("key-holder-1", "", None, "refused"),),
-        job=job,
+        jobs=(job,),
     )
     view = apply_cluster_problems(create_job_view(job, START_UNIX_SECONDS + 60), diagnose_statuses(status))
     assert (view.is_halted, view.answers["end"].unix_seconds is None) == (is_halted, is_halted)
@@ -244,9 +244,19 @@ def test_only_a_deliberate_pause_that_blocks_nothing_goes_unreported(
 ):
     job = replace(create_job([6]), phase="paused", reason_code=reason_code)
     status = create_status(1, "leader", [create_health(1)])
-    report = diagnose_statuses(replace(status, job=job, queued_job_count=queued_count))
+    queued_job = replace(job, job_id="queued", phase="queued", awaited_job_ids=(job.job_id,))
+    report = diagnose_statuses(replace(status, jobs=(job, *[queued_job] * queued_count)))
     assert (len(report.problems), len(report.notices)) == expected_counts
     assert ("blocks 2 queued jobs" in format_report(report)) == bool(queued_count)
+
+
+def test_a_blocked_or_failed_job_halts_no_other():
+    healthy = replace(create_job([6]), progress=JobProgress(1, 23))
+    failed = replace(healthy, job_id="failed", phase="paused", reason_code="failed", progress=None)
+    jobs = (failed, replace(healthy, job_id="full", reason_code="aggregators_full"), healthy)
+    report = diagnose_statuses(replace(create_status(1, "leader", [create_health(1)]), jobs=jobs))
+    assert [problem.job_id for problem in report.problems] == ["failed", "full"]
+    assert report.halted_job_ids == ("full",)
 
 
 @pytest.mark.parametrize(
@@ -262,7 +272,7 @@ def test_a_round_that_awaits_some_clients_while_others_deliver_does_not_stop_a_r
     job = replace(
         create_job([6]), reason_code=reason_code, progress=JobProgress(60, 23), open_rounds=(open_round,)
     )
-    report = diagnose_statuses(replace(create_status(1, "leader", [create_health(1)]), job=job))
+    report = diagnose_statuses(replace(create_status(1, "leader", [create_health(1)]), jobs=(job,)))
     assert (len(report.notices), len(report.problems)) == (is_notice, not is_notice)
 
 

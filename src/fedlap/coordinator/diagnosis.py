@@ -36,8 +36,8 @@ class ClusterReport(msgspec.Struct, frozen=True):
     """As the leader reaches them."""
     notices: tuple[Problem, ...] = ()
     """Findings for which no node is at fault: a job without progress, or a risky placement."""
-    halted_job_id: str | None = None
-    """The running job, if one of `problems` rules out its commits."""
+    halted_job_ids: tuple[str, ...] = ()
+    """The running jobs whose commits one of `problems` rules out."""
     excluded_ids: tuple[str, ...] = ()
     unsafe_restart_ids: tuple[str, ...] = ()
     """Replicas that could not recover from a crash until an absent one returns or is replaced."""
@@ -86,13 +86,16 @@ def diagnose_cluster(
         sites |= report.replica.sites if report.replica else {}
     groups = (coordinators, key_holders) if id_prefix == "coordinator" else ((), coordinators)
     notices = list(find_site_notices(*([sites.get(item.node_id, "") for item in group] for group in groups)))
-    halted_job_id = None
-    if leader is not None and (job := leader.job) is not None:
-        if problem := find_job_problem(job, leader.queued_job_count, problems):
+    halted_job_ids, jobs, node_problems = [], leader.jobs if leader else (), tuple(problems)
+    for job in jobs:
+        queued_count = sum(job.job_id in item.awaited_job_ids for item in jobs)
+        if problem := find_job_problem(job, queued_count, node_problems):
             (problems if is_caused_by_nodes(job) else notices).append(problem)
         is_masked = job.privacy != PLAIN_PRIVACY
-        if job.phase == "running" and any(halts_job(item, is_masked=is_masked) for item in problems):
-            halted_job_id = job.job_id
+        if job.phase == "running" and any(
+            halts_job(item, job.job_id, is_masked=is_masked) for item in problems
+        ):
+            halted_job_ids.append(job.job_id)
     return ClusterReport(
         leader.replica.node_id if leader else None,
         coordinators,
@@ -100,7 +103,7 @@ def diagnose_cluster(
         tuple(problems),
         key_holders,
         tuple(notices),
-        halted_job_id,
+        tuple(halted_job_ids),
         excluded_ids,
         unsafe_ids,
         sites,

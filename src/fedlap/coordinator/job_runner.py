@@ -1,4 +1,4 @@
-"""Drives the rounds of the current job: it feeds the scheduler, and performs the actions that it decides."""
+"""Drives the rounds of one job: it feeds the scheduler, and performs the actions that it decides."""
 
 import asyncio
 import logging
@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from fedlap import failpoints
 from fedlap.aggregation.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
-from fedlap.coordinator.aggregators.pool import AggregatorPool
+from fedlap.coordinator.aggregators.pool import AggregatorPool, IncompleteRound
 from fedlap.coordinator.aggregators.routing import MAX_ROUTED_COHORT_SIZE, choose_weights
+from fedlap.coordinator.allocator import JobDemand
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
@@ -32,11 +33,6 @@ logger = logging.getLogger(__name__)
 
 _POLLS_PER_STALL_TIMEOUT = 30
 _MAX_POLL_SECONDS = 0.1
-# Followers wait this share of the stall timeout for a leader that is silent, but whose port is open.
-_LEADER_TIMEOUT_SHARE = 2 / 3
-_MAX_LEADER_TIMEOUT_SECONDS = 5.0
-# With short rounds, a large cohort's commit needs more: it occupies the leader, and would occupy a successor.
-_LEADER_TIMEOUT_SECONDS_PER_CLIENT = 5e-4
 
 
 class JobRunner:
@@ -60,12 +56,18 @@ class JobRunner:
         self.feedback = FeedbackCollector(chain.descriptor)
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time(), pool.get_fleet_sample())
         self.change_count = 0
-        self._update_timeouts()
+        self.incomplete_round: IncompleteRound | None = None
+        self._uninvited_ids: set[str] = set()
+        """The members of the open rounds that the allocator has withdrawn."""
         self._announce_record()
 
     @property
     def job(self) -> JobRecord:
         return self._store.state.get_job(self.job_id)
+
+    @property
+    def is_running(self) -> bool:
+        return self._job_state == "running"
 
     @property
     def weights(self) -> Mapping[str, float]:
@@ -81,14 +83,22 @@ class JobRunner:
     @property
     def poll_seconds(self) -> float:
         """The interval of the exchanges with an aggregator, and of the decisions."""
-        return min(self._pool.timeout_seconds / _POLLS_PER_STALL_TIMEOUT, _MAX_POLL_SECONDS)
+        timeout_seconds = min(
+            self._pool.timeout_seconds,
+            max(
+                self.scheduler.invitations.stall_timeout_seconds,
+                self._pool.latencies.distance_timeout_seconds,
+            ),
+        )
+        return min(timeout_seconds / _POLLS_PER_STALL_TIMEOUT, _MAX_POLL_SECONDS)
 
     async def run(self) -> None:
         """Run rounds until the job leaves the phase "running"."""
+        failpoints.current_job_id.set(self.job_id)
         try:
             await run_until_first_exit(self._track_progress(), self._perform_actions())
         finally:
-            self._pool.incomplete_round = None
+            self.incomplete_round = None
             self._announce_record()
         if self.job.phase == "finished":
             summaries = self._list_recent_summaries()
@@ -96,12 +106,31 @@ class JobRunner:
                 self.job_id, lambda job: transitions.record_summaries(job, summaries)
             )
 
-    def inherit_reports(self, previous: "JobRunner") -> None:
-        """Keep what clients reported before the job's pause, because they may not report it again."""
+    def get_demand(self) -> JobDemand:
+        job, invitations = self.chain.descriptor, self.scheduler.invitations
+        is_refused = not invitations.readiness.ready and self.feedback.count_load_errors() >= job.min_updates
+        return JobDemand(
+            submitted_at=self.job.submitted_unix_seconds,
+            priority=job.spec.priority,
+            eligibility=job.spec.eligibility,
+            min_count=job.min_updates,
+            cohort_size=invitations.cohort_size,
+            period_seconds=invitations.period_seconds or 0.0,
+            absent_count=len(invitations.readiness.absent),
+            is_blocked=bool(
+                is_refused or self._find_storage_outage() or invitations.describe_budget_shortage()
+            ),
+        )
+
+    def withdraw_client(self, client_id: str) -> None:
+        if client_id in self.member_ids or client_id in self.scheduler.invitations.clients:
+            self.scheduler.invitations.withdraw_client(client_id)
+            self._uninvited_ids |= {client_id} & self.member_ids
+            self.member_ids.discard(client_id)
+            self._announce_change()
 
     def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
         """Return the clients that are invited and await that answer."""
-        reports = [report for report in reports if report.check_in.job_id in (None, self.job_id)]
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
         if invitations.apply_revocations():
@@ -109,6 +138,10 @@ class JobRunner:
             self.scheduler.refresh_plans(get_time(), is_forced=True)
             self._announce_change()
         invited_ids = invitations.record_reports(reports, get_time())
+        if returned_ids := self._uninvited_ids.intersection(invited_ids):
+            self._uninvited_ids -= returned_ids
+            self.member_ids |= returned_ids
+            self._announce_change()
         # A new leader's first announcement must have deadlines, or clients would plan without them.
         is_takeover = self.scheduler.plan is None and any(report.is_inherited for report in reports)
         if is_takeover and self.scheduler.refresh_plans(get_time(), is_forced=True):
@@ -133,9 +166,10 @@ class JobRunner:
                 if self._job_state != "ended"
             ),
             unassigned_ids=invitations.list_unassigned_ids(),
+            uninvited_ids=tuple(self._uninvited_ids),
             aggregator_weights=dict(self.weights),
             ignores_sites=self.chain.descriptor.masking is None
-            and self.job.spec.clients_per_round <= MAX_ROUTED_COHORT_SIZE,
+            and self.chain.descriptor.spec.clients_per_round <= MAX_ROUTED_COHORT_SIZE,
             fleet_rates=self.scheduler.plan.rates if self.scheduler.plan else None,
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
@@ -149,7 +183,9 @@ class JobRunner:
         job, member_count = self.chain.descriptor, len(open_round.client_ids)
         limits = (
             open_round.plan.max_stripes if open_round.plan else None,
-            count_storable_stripes(job, open_round.number, member_count, self._pool.list_spool_limits()),
+            count_storable_stripes(
+                job, open_round.number, member_count, self._pool.list_spool_limits(self.job_id)
+            ),
         )
         return min(filter(None, limits), default=None)
 
@@ -159,6 +195,9 @@ class JobRunner:
         self._job_state: JobState = (
             "ended" if job.has_ended else "running" if job.phase == "running" else "idle"
         )
+        member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
+        self._uninvited_ids &= member_ids
+        self.member_ids: set[str] = member_ids - self._uninvited_ids
         self._announce_change()
 
     def _announce_change(self) -> None:
@@ -166,7 +205,7 @@ class JobRunner:
         self._pool.changed.notify()
 
     async def _track_progress(self) -> None:
-        """Keep deliveries, deadlines and timeouts current, also during a commit."""
+        """Keep deliveries and deadlines current, also during a commit."""
         announced_limits: dict[int, int | None] = {}
         while True:
             self._report_progress()
@@ -176,18 +215,7 @@ class JobRunner:
             if has_new_deadline or any(announced_limits.get(key) != limit for key, limit in limits.items()):
                 announced_limits = limits
                 self._announce_change()
-            self._update_timeouts()
             await asyncio.sleep(self.poll_seconds)
-
-    def _update_timeouts(self) -> None:
-        invitations = self.scheduler.invitations
-        stall_seconds = max(invitations.stall_timeout_seconds, self._pool.latencies.distance_timeout_seconds)
-        self._pool.timeout_seconds = stall_seconds
-        seconds = max(
-            _LEADER_TIMEOUT_SHARE * stall_seconds if invitations.period_seconds else 0.0,
-            _LEADER_TIMEOUT_SECONDS_PER_CLIENT * len(invitations.clients),
-        )
-        self._store.set_leader_timeout(min(seconds, _MAX_LEADER_TIMEOUT_SECONDS))
 
     def _report_progress(self) -> None:
         now = get_time()
@@ -196,11 +224,13 @@ class JobRunner:
             for open_round in self.scheduler.open_rounds:
                 progress = self._pool.get_progress(self.job_id, open_round.number)
                 self.scheduler.record_progress(open_round, progress, now)
-        self._pool.incomplete_round = self._find_incomplete_round()
-        self._pool.is_round_overdue = any(item.phase == "extended" for item in self.scheduler.open_rounds[:1])
-        self.scheduler.record_outage(self._find_outage() or self._pool.find_storage_outage(), now)
+        self.incomplete_round = self._find_incomplete_round()
+        self.scheduler.record_outage(self._find_outage() or self._find_storage_outage(), now)
 
-    def _find_incomplete_round(self) -> tuple[str, int] | None:
+    def _find_storage_outage(self) -> Reason | None:
+        return self._pool.find_storage_outage(self.incomplete_round) if self.incomplete_round else None
+
+    def _find_incomplete_round(self) -> IncompleteRound | None:
         for item in self.scheduler.open_rounds[:1]:
             is_open = item.phase in ("collecting", "extended")
             if (
@@ -208,7 +238,7 @@ class JobRunner:
                 and len(item.progress.delivered_ids) + item.progress.active_upload_count
                 < self.chain.descriptor.min_updates
             ):
-                return self.job_id, item.number
+                return IncompleteRound(self.job_id, item.number, item.phase == "extended")
         return None
 
     async def _perform_actions(self) -> None:
@@ -246,6 +276,9 @@ class JobRunner:
             open_round.handle_event(version, get_time())
             return False
 
+        await self._store.prefetch_round_blobs(
+            [version.change.master, *version.change.list_permanent_blobs()]
+        )
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
         summaries = (*self._list_recent_summaries(), summary)
@@ -274,6 +307,7 @@ class JobRunner:
         scheduler.apply_record(self.job, get_time(), change.released_ids, step_counts)
         self._announce_record()
         fields = {
+            "job_id": self.job_id,
             "counted_count": len(version.contributions),
             "step_seconds": self._last_step_seconds,
             "plan": scheduler.list_reasons(),

@@ -1,26 +1,29 @@
-"""Runs the queue's jobs in turn, and contains each job's errors, so that the leader keeps serving."""
+"""Keeps one runner per job, and contains each job's errors, so that the others and the leader go on."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 
+from fedlap.coordinator.allocator import ClientAllocator, JobDemand
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.scheduling.client_registry import InvitedClient
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, start_next_job
+from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, start_queued_jobs
 from fedlap.coordinator.state.store import StateStore
+from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.errors import ConflictError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.replication.service import LeadershipLostError
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.runtime.tasks import run_task_per_key, run_until_first_exit
 
 MAX_ATTEMPTS = 3
 """A job pauses after this many errors without a new version."""
 _RETRY_SECONDS = 1.0
-# Clients report their last charges only after a pause, so its costs are stored again at this interval.
+_REBALANCE_SECONDS = 0.25
 _MAX_MESSAGE_LENGTH = 300
 
 logger = logging.getLogger(__name__)
@@ -28,7 +31,6 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class JobFailure:
-    job_id: str
     version: int
     message: str
     attempt_count: int
@@ -42,79 +44,153 @@ class JobSupervisor:
     def __init__(
         self, store: StateStore, blobs: LocalBlobs, create_runner: Callable[[ManifestChain], JobRunner]
     ) -> None:
-        self.runner: JobRunner | None = None
+        self.runners: dict[str, JobRunner] = {}
+        """Of the jobs of ServiceState.list_announced_jobs that are loaded."""
+        self.allocator = ClientAllocator()
         self._store = store
         self._blobs = blobs
         self._create_runner = create_runner
-        self._failure: JobFailure | None = None
-        self._interruption: Exception | None = None
-        self._interrupted = ChangeSignal()
+        self._failures: dict[str, JobFailure] = {}
+        self._interruptions: dict[str, Exception] = {}
+        self._changed = ChangeSignal()
+
+    def list_active_runners(self) -> list[JobRunner]:
+        return [runner for runner in self.runners.values() if runner.is_running]
 
     def get_failure(self, job_id: str) -> JobFailure | None:
         """Return why the job has no runner."""
-        failure = self._failure
-        return failure if self.runner is None and failure and failure.job_id == job_id else None
+        return None if job_id in self.runners else self._failures.get(job_id)
 
-    def has_stopped_job(self, job_id: str) -> bool:
-        return self.get_failure(job_id) is not None and self._store.state.get_job(job_id).phase != "running"
+    def is_unannounceable(self, job: JobRecord) -> bool:
+        """Return whether the view must omit the job, so that aggregators release its clients."""
+        failure = self.get_failure(job.job_id)
+        return failure is not None and (failure.is_unreadable or job.phase != "running")
 
-    def is_unreadable(self, job_id: str) -> bool:
-        return (failure := self.get_failure(job_id)) is not None and failure.is_unreadable
+    @contextlib.contextmanager
+    def contain_errors(self, job_id: str) -> Iterator[None]:
+        """Treat an error as the job's, in a task that calls its runner but serves all jobs."""
+        try:
+            yield
+        except Exception as error:
+            self._interruptions[job_id] = error
+            self._changed.notify()
 
-    def interrupt_runner(self, error: Exception) -> None:
-        """Treat `error`, which another task got from a call of the runner, as the job's."""
-        if self.runner is None:
-            raise error
-        self._interruption = error
-        self._interrupted.notify()
+    async def run(self) -> None:
+        def list_job_ids() -> list[str]:
+            return [job.job_id for job in self._store.state.list_announced_jobs()]
 
-    async def run(self, start_serving: Callable[[], Awaitable[None]]) -> None:
-        """`start_serving` is awaited after each attempt to load the current job."""
+        await run_until_first_exit(
+            self._start_jobs(),
+            self._rebalance_clients(),
+            run_task_per_key(list_job_ids, self._supervise_job, self._store.changed),
+        )
+
+    async def wait_until_loaded(self, timeout_seconds: float) -> None:
+        """Wait for one attempt to load each job."""
+
+        def is_loaded() -> bool:
+            jobs = self._store.state.list_announced_jobs()
+            return all(job.job_id in self.runners or job.job_id in self._failures for job in jobs)
+
+        await self._changed.wait_until(is_loaded, timeout_seconds)
+
+    async def _start_jobs(self) -> None:
+        store = self._store
         while True:
-            await self._store.update_state(lambda state: start_next_job(state, get_time()))
-            job, chain = self._store.state.get_current_job(), None
-            try:
-                if job is not None:
-                    chain = await self._blobs.load_current_chain(job)
-                    self.runner, self._interruption = self._create_runner(chain), None
-                await start_serving()
-                await run_until_first_exit(self._run_job(), self._raise_interruption())
-            except (OSError, LeadershipLostError):
-                raise
-            except Exception as error:
-                if job is None:
-                    raise
-                await self._record_failure(job, error, is_unreadable=chain is None)
-                await start_serving()
-                await asyncio.sleep(_RETRY_SECONDS)
-                await self._store.changed.wait_until(self._has_job_to_run)
+            await store.changed.wait_until(lambda: start_queued_jobs(store.state) is not store.state)
+            await store.update_state(lambda state: start_queued_jobs(state, get_time()))
 
-    async def _run_job(self) -> None:
-        if self.runner is not None and self.runner.job.phase == "running":
+    async def _rebalance_clients(self) -> None:
+        while True:
+            self.allocator.rebalance_clients(get_time())
+            await asyncio.sleep(_REBALANCE_SECONDS)
+
+    async def _supervise_job(self, job_id: str) -> None:
+        try:
+            while self._store.state.find_job(job_id):
+                await self._run_job(job_id)
+                await self._store.changed.wait_until(lambda: job_id in self._store.state.list_running_ids())
+        finally:
+            for table in (self.runners, self._failures, self._interruptions):
+                table.pop(job_id, None)
+
+    async def _run_job(self, job_id: str) -> None:
+        """Return after an error, or once the job needs a new runner because it was resumed."""
+        chain = None
+        try:
+            chain = await self._blobs.load_followed_chain(self._store.state.get_job(job_id))
+            runner = self.runners[job_id] = self._create_runner(chain)
+            self._interruptions.pop(job_id, None)
+            if runner.is_running:
+                self.allocator.add_job(job_id, _ContainedJob(runner, self), get_time())
+            self._changed.notify()
+            await run_until_first_exit(self._run_rounds(runner), self._raise_interruption(job_id))
+        except (OSError, LeadershipLostError):
+            raise
+        except Exception as error:
+            await self._record_failure(job_id, error, is_unreadable=chain is None)
+            await asyncio.sleep(_RETRY_SECONDS)
+        finally:
+            self.allocator.remove_job(job_id)
+
+    async def _run_rounds(self, runner: JobRunner) -> None:
+        if runner.is_running:
             # A pause or a cancellation makes the runner's next transition fail.
             with contextlib.suppress(ConflictError):
-                await self.runner.run()
-        await self._store.changed.wait_until(self._has_job_to_run)
+                await runner.run()
+            self.allocator.remove_job(runner.job_id)
+        await self._store.changed.wait_until(lambda: runner.job_id in self._store.state.list_running_ids())
 
-    async def _raise_interruption(self) -> None:
-        while self._interruption is None:
-            await self._interrupted.wait_for_change()
-        raise self._interruption
+    async def _raise_interruption(self, job_id: str) -> None:
+        await self._changed.wait_until(lambda: job_id in self._interruptions)
+        raise self._interruptions[job_id]
 
-    async def _record_failure(self, job: JobRecord, error: Exception, *, is_unreadable: bool) -> None:
-        logger.error("job %s failed", job.job_id, exc_info=error)
-        job_id, previous = job.job_id, self._failure
-        version = self._store.state.get_job(job_id).latest_version
-        is_repeated = previous is not None and (previous.job_id, previous.version) == (job_id, version)
-        attempt_count = previous.attempt_count % MAX_ATTEMPTS if previous and is_repeated else 0
+    async def _record_failure(self, job_id: str, error: Exception, *, is_unreadable: bool) -> None:
+        self.runners.pop(job_id, None)
+        self.allocator.remove_job(job_id)
+        if (job := self._store.state.find_job(job_id)) is None:
+            return
+        logger.error("job %s failed", job_id, exc_info=error)
+        previous, version = self._failures.get(job_id), job.latest_version
+        attempt_count = (
+            previous.attempt_count % MAX_ATTEMPTS if previous and previous.version == version else 0
+        )
         # A blob that only an unreachable coordinator has arrives without the operator.
         attempt_count += not isinstance(error, UnavailableError)
         message = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH]
-        self.runner, self._interruption = None, None
-        self._failure = JobFailure(job_id, version, message, attempt_count, is_unreadable)
+        self._failures[job_id] = JobFailure(version, message, attempt_count, is_unreadable)
+        self._changed.notify()
         if attempt_count == MAX_ATTEMPTS:
-            await self._store.update_job(job_id, lambda job: pause_for_failure(job, message))
+            await self._store.update_running_job(job_id, lambda job: pause_for_failure(job, message))
 
-    def _has_job_to_run(self) -> bool:
-        job = start_next_job(self._store.state).get_current_job()
-        return job is not None and job.phase == "running"
+
+class _ContainedJob:
+    """A runner for the allocator, whose errors stop only that runner."""
+
+    def __init__(self, runner: JobRunner, supervisor: JobSupervisor) -> None:
+        self._runner = runner
+        self._supervisor = supervisor
+        self._demand = runner.get_demand()
+
+    @property
+    def clients(self) -> Mapping[str, InvitedClient]:
+        return self._runner.scheduler.invitations.clients
+
+    @property
+    def member_ids(self) -> Set[str]:
+        return self._runner.member_ids
+
+    def get_demand(self) -> JobDemand:
+        with self._supervisor.contain_errors(self._runner.job_id):
+            self._demand = self._runner.get_demand()
+        return self._demand
+
+    def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
+        invited_ids = []
+        with self._supervisor.contain_errors(self._runner.job_id):
+            invited_ids = self._runner.record_reports(reports)
+        return invited_ids
+
+    def withdraw_client(self, client_id: str) -> None:
+        with self._supervisor.contain_errors(self._runner.job_id):
+            self._runner.withdraw_client(client_id)

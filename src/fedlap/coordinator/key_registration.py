@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, pause_for_lost_key
 from fedlap.coordinator.state.store import StateStore
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import (
     ConflictError,
     FedlapError,
@@ -21,7 +22,7 @@ from fedlap.protocol.errors import (
 from fedlap.protocol.job import JobDescriptor
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.retry import Backoff
-from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.runtime.tasks import run_task_per_key, run_until_first_exit
 
 RENEWAL_INTERVAL_SECONDS = 15.0
 
@@ -50,10 +51,17 @@ class RegistrationKeeper:
     """Keeps the leader's jobs and the key holders' keys in step."""
 
     def __init__(
-        self, store: StateStore, blobs: LocalBlobs, pool: AggregatorPool, key_holders: KeyHolderClient
+        self,
+        store: StateStore,
+        blobs: LocalBlobs,
+        pool: AggregatorPool,
+        key_holders: KeyHolderClient,
+        is_masked: Callable[[str], bool],
     ) -> None:
-        self.error: str | None = None
-        """Why the key holders do not answer for the running job."""
+        """`is_masked` is false for a job that is not loaded, whose error JobSupervisor reports."""
+        self._is_masked = is_masked
+        self.errors: dict[str, str] = {}
+        """By running job, why the key holders do not answer for it."""
         self.lock = asyncio.Lock()
         """Held by a submission from its last check, through the creation of its key, to its commit."""
         self._store = store
@@ -62,7 +70,12 @@ class RegistrationKeeper:
         self._key_holders = key_holders
 
     async def run(self) -> None:
-        await run_until_first_exit(self._watch_running_jobs(), self._renew_continuously())
+        await run_until_first_exit(
+            run_task_per_key(
+                lambda: self._store.state.list_running_ids(), self._watch_job, self._store.changed
+            ),
+            self._renew_continuously(),
+        )
 
     async def _renew_continuously(self) -> None:
         """Act at each end of a job, and at regular intervals."""
@@ -96,48 +109,35 @@ class RegistrationKeeper:
         if ended_keys := [key.envelope_key for key in own_keys if key.job_id in state.ended_job_ids]:
             await self._key_holders.end_jobs(ended_keys)
 
-    async def _watch_running_jobs(self) -> None:
-        while True:
-            await self._store.changed.wait_until(self._get_running_job)
-            if (job := self._get_running_job()) is not None:
-                await self._watch_job(job.job_id, job.descriptor_digest)
-
-    async def _watch_job(self, job_id: str, descriptor_digest: str) -> None:
+    async def _watch_job(self, job_id: str) -> None:
         """Without key holders no update is accepted, so no seal would ever report them."""
-
-        def has_stopped() -> bool:
-            return (job := self._get_running_job()) is None or job.job_id != job_id
-
         try:
-            descriptor = await self._load_descriptor(descriptor_digest)
-        except FedlapError:
-            # JobSupervisor reports the error as that of the job.
-            await self._store.changed.wait_until(has_stopped, self._pool.timeout_seconds)
-            return
-        while not await self._store.changed.wait_until(
-            has_stopped, self._pool.request_timeout_seconds if descriptor.masking else None
-        ):
-            # Every version that is committed before the request was released before it.
-            version, timeout_seconds = (
-                self._store.state.get_job(job_id).latest_version,
-                self._pool.request_timeout_seconds,
-            )
-            try:
-                released_round = await self._get_released_round(descriptor_digest, timeout_seconds / 4)
-            except NotFoundError:
-                await self._store.update_job(job_id, pause_for_lost_key)
-            except FedlapError as error:
-                self.error = str(error)
-                if isinstance(error, InvalidInputError) and self._key_holders.is_configured:
-                    # Their policy has changed since the submission.
-                    await self._store.update_job(job_id, partial(pause_for_failure, failure=self.error))
-                elif await self._have_key_holders_lost_data(timeout_seconds / 4):
-                    await self._store.update_job(job_id, pause_for_lost_key)
-            else:
-                self.error = None
-                if released_round < version:
-                    await self._store.update_job(job_id, pause_for_lost_key)
-        self.error = None
+            while True:
+                await asyncio.sleep(self._pool.request_timeout_seconds)
+                if self._is_masked(job_id) and (job := self._store.state.find_job(job_id)):
+                    await self._check_key(job)
+        finally:
+            self.errors.pop(job_id, None)
+
+    async def _check_key(self, job: JobRecord) -> None:
+        timeout_seconds = self._pool.request_timeout_seconds / 4
+        update_job = partial(self._store.update_running_job, job.job_id)
+        try:
+            released_round = await self._get_released_round(job.descriptor_digest, timeout_seconds)
+        except NotFoundError:
+            await update_job(pause_for_lost_key)
+        except FedlapError as error:
+            self.errors[job.job_id] = str(error)
+            if isinstance(error, InvalidInputError) and self._key_holders.is_configured:
+                # Their policy has changed since the submission.
+                await update_job(partial(pause_for_failure, failure=str(error)))
+            elif await self._have_key_holders_lost_data(timeout_seconds):
+                await update_job(pause_for_lost_key)
+        else:
+            self.errors.pop(job.job_id, None)
+            # Every version that was committed before the request was released before it.
+            if released_round < job.latest_version:
+                await update_job(pause_for_lost_key)
 
     async def _get_released_round(self, descriptor_digest: str, timeout_seconds: float) -> int:
         try:
@@ -153,10 +153,3 @@ class RegistrationKeeper:
         return any(
             item.replica and item.replica.conflict_reason in ("minority", "lost_record") for item in reports
         )
-
-    def _get_running_job(self) -> JobRecord | None:
-        job = self._store.state.get_current_job()
-        return job if job is not None and job.phase == "running" else None
-
-    async def _load_descriptor(self, digest: str) -> JobDescriptor:
-        return decode_message(await self._blobs.read_blob(digest), JobDescriptor)

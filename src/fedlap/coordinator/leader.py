@@ -1,5 +1,8 @@
-"""One term of leadership: runs the job queue and answers for the service."""
+"""One term of leadership: runs the jobs and answers for the service."""
 
+import asyncio
+import functools
+import itertools
 from collections.abc import Callable
 
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
@@ -7,6 +10,7 @@ from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time, wait_for_clock_change
 from fedlap.coordinator.commit.sealer import Sealer
+from fedlap.coordinator.failure_timeouts import compute_failure_timeouts
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
@@ -16,7 +20,13 @@ from fedlap.coordinator.revocations import ClusterRevocations
 from fedlap.coordinator.scheduling.round_machine import Reason
 from fedlap.coordinator.scheduling.scheduler import BUDGET_REMEDY
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState
+from fedlap.coordinator.state.service_state import (
+    MAX_STARTED_CLIENTS_PER_ROUND,
+    MAX_STARTED_JOBS,
+    JobRecord,
+    ServiceState,
+    start_queued_jobs,
+)
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
 from fedlap.protocol.manifest import ManifestChain
@@ -26,6 +36,10 @@ from fedlap.replication.service import Leadership
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.tasks import run_until_first_exit
+
+_TIMEOUT_UPDATE_SECONDS = 0.1
+# A new leader serves the other jobs after this time, even if one is still loading.
+_MAX_LOAD_WAIT_SECONDS = 2.0
 
 
 class Leader:
@@ -38,6 +52,7 @@ class Leader:
         registry: AggregatorRegistry,
         receiver: RevocationReceiver,
     ) -> None:
+        self._node = node
         self._leadership = leadership
         self.blobs = blobs
         self.store = store
@@ -47,19 +62,17 @@ class Leader:
         self.revocations = ClusterRevocations(receiver, self.pool, store)
         self._channels = AggregatorChannels(node, self.pool, store, self._supervisor)
         self._monitor = LinkMonitor(node, leadership, self.pool)
-        self._sealer = Sealer(node, store, blobs, self.pool, self._monitor)
-        self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders)
+        self._seal_attempt_numbers = itertools.count(1)
+        self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders, self._is_masked)
         self._progress = ProgressWatch(store)
         self.submission_lock = self._registrations.lock
 
     @property
-    def runner(self) -> JobRunner | None:
-        return self._supervisor.runner
-
-    @property
     def client_count(self) -> int:
         """The invited clients, and the uninvited ones that are due to check in again."""
-        invited_count = len(self.runner.scheduler.invitations.clients) if self.runner else 0
+        invited_count = sum(
+            len(item.scheduler.invitations.clients) for item in self._supervisor.list_active_runners()
+        )
         return invited_count + self._channels.idle_client_count
 
     async def run(self, on_ready: Callable[["Leader"], None]) -> None:
@@ -76,11 +89,7 @@ class Leader:
         )
 
     def describe_job(self, job: JobRecord, *, has_history: bool = True) -> JobStatus:
-        runner = (
-            self.runner
-            if job.phase == "running" and self.runner and self.runner.job_id == job.job_id
-            else None
-        )
+        runner = self._supervisor.runners.get(job.job_id) if job.phase == "running" else None
         reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job, self.store.state)
         if job.phase == "running" and not runner and (failure := self._supervisor.get_failure(job.job_id)):
             reason += f", after this error: {failure.message}"
@@ -92,6 +101,8 @@ class Leader:
         if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
             clients = format_count(sum(item.client_count for item in refusals), "client")
             reason += f"; {clients} cannot take part"
+        if reason_code in ("waiting_for_clients", "below_min_updates"):
+            reason += "".join(f"; {clause}" for clause in self._explain_missing_clients(job))
         is_unexplained = reason_code == "below_min_updates" and BUDGET_REMEDY not in reason
         # A client that has lost its ledger may still report a full budget.
         if is_unexplained and (
@@ -132,16 +143,28 @@ class Leader:
             plan_reasons=runner.scheduler.list_reasons() if runner else (),
             client_refusals=refusals,
             expired_job_ids=job.expired_job_ids,
+            awaited_job_ids=job.awaited_job_ids,
         )
 
-    def _find_outage(self) -> Reason | None:
+    def _explain_missing_clients(self, job: JobRecord) -> list[str]:
+        counts = self._supervisor.allocator.count_competing_clients(job.job_id)
+        return [
+            f"{format_count(count, 'eligible client serves', 'eligible clients serve')} job {job_id}"
+            for job_id, count in counts.items()
+        ]
+
+    def _is_masked(self, job_id: str) -> bool:
+        runner = self._supervisor.runners.get(job_id)
+        return runner is not None and runner.chain.descriptor.masking is not None
+
+    def _find_outage(self, job_id: str) -> Reason | None:
         if not self.pool.live and self.pool.other_history_ids:
             return Reason(
                 "no_aggregator", "the aggregators follow another history; see `fedlap cluster status`"
             )
         if not self.pool.live:
             return Reason("no_aggregator", "no aggregator is reachable; start one")
-        if error := self._registrations.error:
+        if error := self._registrations.errors.get(job_id):
             return Reason("no_key_holder", error)
         if node_ids := self.pool.list_unchecked_ids():
             return Reason(
@@ -154,16 +177,43 @@ class Leader:
         await self.revocations.collect_lost_entries()
 
         async def start_serving() -> None:
+            await self._supervisor.wait_until_loaded(_MAX_LOAD_WAIT_SECONDS)
+            self._update_timeouts()
             await self._channels.start_announcements()
             on_ready(self)
+            while True:
+                await asyncio.sleep(_TIMEOUT_UPDATE_SECONDS)
+                self._update_timeouts()
 
-        await self._supervisor.run(start_serving)
+        await run_until_first_exit(self._supervisor.run(), start_serving())
+
+    def _update_timeouts(self) -> None:
+        runners = self._supervisor.list_active_runners() or self._supervisor.runners.values()
+        tables = [runner.scheduler.invitations for runner in runners]
+        self.pool.timeout_seconds, self._leadership.timeout_seconds = compute_failure_timeouts(
+            self._node.config.failure_timeout_seconds,
+            [table.period_seconds for table in tables if table.period_seconds],
+            self.pool.latencies.distance_timeout_seconds,
+            sum(len(table.clients) for table in tables),
+        )
 
     def _create_runner(self, chain: ManifestChain) -> JobRunner:
-        runner = JobRunner(chain, self.store, self.pool, self._sealer, self._find_outage)
-        if self.runner is not None and self.runner.job_id == runner.job_id:
-            runner.inherit_reports(self.runner)
-        return runner
+        sealer = Sealer(
+            self._node, self.store, self.blobs, self.pool, self._monitor, self._seal_attempt_numbers
+        )
+        find_outage = functools.partial(self._find_outage, chain.descriptor.job_id)
+        return JobRunner(chain, self.store, self.pool, sealer, find_outage)
+
+
+def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:
+    if awaited_jobs := state.list_unended_jobs(job.awaited_job_ids):
+        return f"it starts after job {awaited_jobs[0].job_id}, which is {awaited_jobs[0].phase}"
+    if start_queued_jobs(state).get_job(job.job_id).phase != "queued":
+        return "the job is starting"
+    return (
+        f"at most {MAX_STARTED_JOBS} jobs can be running or paused, with a clients_per_round of "
+        f"{MAX_STARTED_CLIENTS_PER_ROUND:,} together"
+    )
 
 
 def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
@@ -185,13 +235,11 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
         reason, divergence = f"all {job.spec.rounds} rounds are committed", job.quality.divergence
         clauses = [f"{reason}, but {divergence}" if divergence else reason, *job.quality.list_clauses()]
         return "finished_diverged" if divergence else "finished", "; ".join(clauses)
-    current_job, by_controller = state.get_current_job(), f" by {job.controller}" if job.controller else ""
+    by_controller = f" by {job.controller}" if job.controller else ""
     if job.phase == "cancelled" and job.divergence_reason:
         return "cancelled_diverged", f"cancelled{by_controller} after {job.divergence_reason}"
     reasons = {
-        "queued": f"job {current_job.job_id} is {current_job.phase}"
-        if current_job
-        else "the job is starting",
+        "queued": _describe_queue_wait(job, state),
         "running": "the leader is loading the job",
         "paused": f"paused{by_controller}",
         "cancelled": f"cancelled{by_controller}",

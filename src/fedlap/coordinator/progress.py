@@ -71,11 +71,9 @@ def _compute_max_wait(period_seconds: float) -> float:
     return _OVERDUE_PERIODS * period_seconds + _OVERDUE_MARGIN_SECONDS
 
 
-def _find_wait_start(state: ServiceState, now: float) -> float:
-    """Return when the current job last started, committed or resumed, by the former leaders' clocks."""
-    if (job := state.get_current_job()) is None:
-        return now
-    start_time = job.history[-1].committed_unix_seconds if job.history else job.started_unix_seconds or now
+def _find_wait_start(state: ServiceState, job: JobRecord, now: float) -> float:
+    """Return when `job` last started, committed or resumed, by the former leaders' clocks."""
+    start_time = job.active_unix_seconds or now
     for index in reversed(range(len(state.audit_log))):
         if (entry := state.audit_log[index]).unix_seconds < start_time:
             break
@@ -85,12 +83,15 @@ def _find_wait_start(state: ServiceState, now: float) -> float:
 
 
 class ProgressWatch:
-    """Measures the wait for the current job's next commit. A failover does not restart it."""
+    """Measures the wait for each running job's next commit. A failover does not restart it."""
 
     def __init__(self, store: StateStore) -> None:
         self._store = store
-        self._position = self._get_position()
-        self._start_time = _find_wait_start(store.state, get_time())
+        self._start_times = {
+            (job.job_id, job.latest_version): _find_wait_start(store.state, job, get_time())
+            for job in store.state.jobs
+            if job.phase == "running"
+        }
 
     async def run(self) -> None:
         while True:
@@ -106,7 +107,7 @@ class ProgressWatch:
             estimates.append(scheduler.plan.period_seconds)
         elif job.history and (train_seconds := job.history[-1].train_seconds):
             estimates.append(train_seconds)
-        wait_seconds = get_time() - self._start_time
+        wait_seconds = get_time() - self._start_times[job.job_id, job.latest_version]
         max_seconds = _compute_max_wait(max(estimates, default=UNMEASURED_SECONDS))
         if scheduler is None:
             return JobProgress(wait_seconds, max_seconds)
@@ -118,10 +119,6 @@ class ProgressWatch:
             max_seconds += _LOAD_SECONDS + model_bytes / _DOWNLOAD_BYTES_PER_SECOND
         return JobProgress(wait_seconds, max_seconds, lacks_clients)
 
-    def _get_position(self) -> tuple[str, str, int] | None:
-        job = self._store.state.get_current_job()
-        return None if job is None else (job.job_id, job.phase, job.latest_version)
-
     def _follow_state(self) -> None:
-        if (position := self._get_position()) != self._position:
-            self._position, self._start_time = position, get_time()
+        keys = [(job.job_id, job.latest_version) for job in self._store.state.jobs if job.phase == "running"]
+        self._start_times = {key: self._start_times.get(key, get_time()) for key in keys}

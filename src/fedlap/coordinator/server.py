@@ -166,11 +166,11 @@ class Coordinator:
         )
         if is_detailed and (leader := self._terms.leader) is not None:
             state = leader.store.state
-            job = state.get_current_job()
             status = replace(
                 status,
                 aggregators=tuple(map(self._key_holders.omit_outdated_problem, leader.pool.list_health())),
-                job=job and leader.describe_job(job, has_history=False),
-                queued_job_count=sum(job.phase == "queued" for job in state.jobs),
+                jobs=tuple(
+                    leader.describe_job(job, has_history=False) for job in state.jobs if not job.has_ended
+                ),
             )
         return create_response(status)

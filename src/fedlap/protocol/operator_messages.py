@@ -83,6 +83,8 @@ class JobSubmission(Message, frozen=True):
     origin: VersionReference | None = None
     idempotency_key: str | None = None
     """If it is set, the leader derives the job's id from it, and does not use `job_id`."""
+    after_job_id: Identifier | None = None
+    """The job stays queued until that one has ended."""
 
 
 class ReceivedSubmission(JobSubmission, frozen=True, kw_only=True):
@@ -225,6 +227,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The last round that was open when the job was resumed after a divergence."""
     expired_job_ids: tuple[str, ...] = ()
     """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
+    awaited_job_ids: tuple[str, ...] = ()
+    """The job stays queued until these have ended."""
 
 
 class JobList(Message, frozen=True):
@@ -336,9 +340,8 @@ class CoordinatorStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Reported by the leader only."""
     key_holders: tuple[ReplicaReport, ...] = ()
     """Reported by the leader only."""
-    job: JobStatus | None = None
-    """Reported by the leader only: the current job, without its history."""
-    queued_job_count: int = 0
+    jobs: tuple[JobStatus, ...] = ()
+    """Reported by the leader only: the jobs that have not ended, without their history."""
     grant_refusal: str | None = None
     """Why most key holders refuse this coordinator's grant."""
     awaited_aggregator_ids: tuple[str, ...] | None = None

@@ -75,6 +75,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Ended jobs that stay exportable; None keeps all. Each costs a model and its patches per coordinator."""
     spool_limit_bytes: Annotated[int, msgspec.Meta(ge=1)] = 256 * 2**30
     """An aggregator sheds uploads above this many spooled bytes, or earlier if its disk is smaller."""
+    failure_timeout_seconds: Annotated[float, msgspec.Meta(ge=1, le=20)] | None = None
+    """For a coordinator: the silence after which a server has failed. None follows the longest rounds."""
     thread_limit: Annotated[int, msgspec.Meta(ge=0)] = 0
     """Worker threads for hashing, folding and encoding. 0 is one per available core."""
     coordinators: Annotated[tuple[PeerConfig, ...], msgspec.Meta(min_length=1)]

@@ -5,8 +5,10 @@ cancellation, and a caller that handles the error then runs for ever.
 """
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from typing import Any, TypeVar
+
+from fedlap.runtime.signals import ChangeSignal
 
 ResultT = TypeVar("ResultT")
 
@@ -37,6 +39,32 @@ async def _run_tasks(
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
     return [task for task in tasks if task in finished_tasks]
+
+
+async def run_task_per_key(
+    list_keys: Callable[[], Collection[str]],
+    run_task: Callable[[str], Coroutine[Any, Any, None]],
+    changed: ChangeSignal,
+) -> None:
+    """Keep one task per key, at each change. Raise the first error of any. All have ended on return."""
+    tasks: dict[str, asyncio.Task[None]] = {}
+    try:
+        while True:
+            keys = list_keys()
+            for key, task in list(tasks.items()):
+                if task.done() and not tasks.pop(key).cancelled():
+                    task.result()
+                elif key not in keys and not task.cancelling():
+                    task.cancel()
+            for key in keys:
+                if key not in tasks:
+                    tasks[key] = asyncio.create_task(run_task(key))
+                    tasks[key].add_done_callback(lambda _: changed.notify())
+            await changed.wait_for_change()
+    finally:
+        for task in tasks.values():
+            task.cancel()
+        await asyncio.gather(*tasks.values(), return_exceptions=True)
 
 
 async def run_with_stop_hook(

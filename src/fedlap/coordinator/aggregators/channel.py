@@ -10,16 +10,16 @@ import aiohttp
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.address_notices import send_address_notices
+from fedlap.coordinator.aggregators.announcer import Announcer
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.links.verdict import is_aggregator_lost
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
-from fedlap.protocol.announcements import Announcement
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.errors import FedlapError, FencedError, UnavailableError
-from fedlap.protocol.node_messages import EXCHANGE_PATH, ClusterView, ExchangeReply, ExchangeRequest, JobView
+from fedlap.protocol.node_messages import EXCHANGE_PATH, ClusterView, ExchangeReply, ExchangeRequest
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
 
@@ -28,8 +28,8 @@ _IDLE_INTERVAL_SECONDS = 0.25
 _DECISION_INTERVAL_SECONDS = 0.02
 # A busy aggregator may be silent for this long even if rounds are short.
 _MIN_TIMEOUT_SECONDS = 2.0
-# Uninvited check-ins per second, class and aggregator. Each costs a TLS handshake.
-_IDLE_RATE_RANGE = (1.0, 100.0)
+# Check-ins per second and aggregator for a job whose period is unknown. Each costs a TLS handshake.
+_UNMEASURED_DEMAND = 100.0
 
 
 @dataclasses.dataclass
@@ -39,8 +39,11 @@ class _Session:
     view: ClusterView | None = None
     announcement_number: int = 0
     invited_ids: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
-    has_reported: bool = False
-    """The job has its reports, with a former leader's invitations, which an announcement would replace."""
+    job_numbers: dict[str, int] = dataclasses.field(default_factory=dict)
+    """By job, the number of its entry, or 0 before the first.
+
+    A job is added once it has its reports, with a former leader's invitations, which an entry would replace.
+    """
     has_failed: bool = False
     idle_count: int = 0
 
@@ -60,8 +63,7 @@ class AggregatorChannels:
         self._sessions: dict[str, _Session] = {}
         self._request_numbers = itertools.count(1)
         self._is_announcing = False
-        self._announcement_number = 0
-        self._announced: tuple[object, tuple[AggregatorAddress, ...]] = None, ()
+        self._announcer = Announcer(node.config, pool, store, supervisor)
 
     @property
     def idle_client_count(self) -> int:
@@ -80,21 +82,17 @@ class AggregatorChannels:
                 await registry.changed.wait_for_change(_IDLE_INTERVAL_SECONDS)
 
     async def start_announcements(self) -> None:
-        """Call this once the current job is loaded: an announcement without it would release its clients.
-
-        An incomplete list of aggregators would make clients send updates again, and a seal omit updates.
-        """
+        """Wait for the aggregators: with a partial list, clients resend updates and a seal omits some."""
 
         def has_all_reports() -> bool:
             sessions = (self._sessions.get(item.node_id) for item in self._pool.list_health())
-            return all(session and (session.has_reported or session.has_failed) for session in sessions)
+            return all(session and (session.job_numbers or session.has_failed) for session in sessions)
 
-        if not self._is_announcing:
-            end_time = time.monotonic() + self._pool.timeout_seconds / 4
-            while self._supervisor.runner and not has_all_reports() and time.monotonic() < end_time:
-                await asyncio.sleep(_DECISION_INTERVAL_SECONDS / 2)
-            self._is_announcing = True
-            self._pool.changed.notify()
+        end_time = time.monotonic() + self._pool.timeout_seconds / 4
+        while self._supervisor.runners and not has_all_reports() and time.monotonic() < end_time:
+            await asyncio.sleep(_DECISION_INTERVAL_SECONDS / 2)
+        self._is_announcing = True
+        self._pool.changed.notify()
 
     async def _record_aggregators(self) -> None:
         """Keep the aggregators in the replicated state, so that every later leader misses a dead one."""
@@ -133,10 +131,6 @@ class AggregatorChannels:
                     pool.drop_aggregator(node_id, error)
                     self._sessions[node_id] = _Session(has_failed=True)
                     await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
-            except Exception as error:
-                # Announcements and reports pass through the runner.
-                self._supervisor.interrupt_runner(error)
-                await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             else:
                 # A longer duration may be a pause of this process.
                 pool.latencies.record_reply(node_id, min(time.monotonic() - start_time, timeout_seconds))
@@ -161,26 +155,29 @@ class AggregatorChannels:
         self, address: AggregatorAddress, timeout_seconds: float, connect_timeout_seconds: float
     ) -> float:
         """Return the time until the next exchange is due."""
-        pool, session, runner = self._pool, self._sessions[address.node_id], self._supervisor.runner
-        view = self._create_view()
-        job_id = next(iter(view.jobs), None)
-        # Between two jobs the view is ahead of the runner.
-        is_idle = job_id is None or self._supervisor.has_stopped_job(job_id)
-        is_current = is_idle if runner is None else session.has_reported and runner.job_id == job_id
-        number = self._update_announcement_number() if self._is_announcing and is_current else 0
+        pool, session, announcer = self._pool, self._sessions[address.node_id], self._announcer
+        view, announcement = announcer.create_view(), None
+        job_ids, runners = list(self._supervisor.runners), self._supervisor.list_active_runners()
+        if self._is_announcing:
+            known_numbers = {key: number for key, number in session.job_numbers.items() if key in view.jobs}
+            announcement = announcer.create_announcement(session.announcement_number, known_numbers)
+        demand = self._compute_check_in_demand()
         request = ExchangeRequest(
             epoch=self._store.epoch,
             number=next(self._request_numbers),
             lineage_id=self._store.lineage_id,
             view=None if view == session.view else view,
-            blobs=(runner.chain.get_manifest_bytes(-1),) if runner and view != session.view else (),
-            announcement=None if number in (0, session.announcement_number) else self._create_announcement(),
-            is_takeover=not session.has_reported,
+            blobs=announcer.list_new_manifests(view, session.view),
+            announcement=announcement,
+            is_takeover=any(job_id not in session.job_numbers for job_id in job_ids),
             needs_fleet_snapshot=session.view is None,
             invited_ids=session.invited_ids,
-            idle_check_ins_per_second=self._compute_idle_rate(),
+            idle_check_ins_per_second=max(sum(demand.values()), 1.0) if demand else _UNMEASURED_DEMAND,
+            check_in_demand=demand,
             cursors=pool.get_cursors(address.node_id),
-            merges=pool.assign_merges(address.node_id),
+            merges=pool.assign_merges(
+                address.node_id, filter(None, (item.incomplete_round for item in runners))
+            ),
         )
         reply = await self._node.http.request_json(
             "POST",
@@ -198,84 +195,42 @@ class AggregatorChannels:
             self._sessions[address.node_id] = _Session()
             return 0.0
         pool.record_status(address, reply.status)
+        session.view, session.idle_count = view, reply.idle_count
+        session.job_numbers = {job_id: session.job_numbers.get(job_id, 0) for job_id in job_ids}
+        if announcement is not None:
+            session.announcement_number = announcement.number
+            for job_id in announcement.jobs.keys() - reply.unadopted_job_ids:
+                session.job_numbers[job_id] = announcement.jobs[job_id].number
         reports = list(itertools.chain(reply.first_contacts, *reply.job_reports.values()))
         pool.outdated_clients.add_clients(reply.outdated_ids)
         pool.outdated_clients.remove_clients(report.client_id for report in reports)
-        runner, sample = self._supervisor.runner, pool.get_fleet_sample()
-        if reply.fleet_snapshot is not None:
-            sample.merge_snapshot(reply.fleet_snapshot, get_time())
-        for report in reports if runner is None else ():
-            if not sample.is_revoked(report.client_id, report.token_id):
-                sample.record_report(report, None, 0, get_time())
-        session.view, session.idle_count = view, reply.idle_count
-        session.announcement_number = number or session.announcement_number
-        session.invited_ids = {}
-        if runner is not None:
-            job_reports = [*reply.job_reports.get(runner.job_id, ()), *reply.first_contacts]
-            session.invited_ids[runner.job_id] = tuple(runner.record_reports(job_reports))
-        had_reported, session.has_reported = session.has_reported, runner is not None
-        if had_reported != session.has_reported or 0 < number < self._update_announcement_number():
+        session.invited_ids = self._record_reports(reply)
+        if request.is_takeover or (
+            self._is_announcing and session.announcement_number < announcer.update_number()
+        ):
             return 0.0
-        if runner is None or runner.job.phase != "running":
-            return _IDLE_INTERVAL_SECONDS
-        is_awaited = any(not report.is_invited for report in reports)
-        return _DECISION_INTERVAL_SECONDS if is_awaited else runner.poll_seconds
+        if runners and any(not report.is_invited for report in reports):
+            return _DECISION_INTERVAL_SECONDS
+        return min((runner.poll_seconds for runner in runners), default=_IDLE_INTERVAL_SECONDS)
 
-    def _create_view(self) -> ClusterView:
-        state, jobs = self._store.state, {}
-        # An aggregator adopts no view whose job it cannot load.
-        if (job := state.get_current_job()) is not None and not self._supervisor.is_unreadable(job.job_id):
-            open_rounds = tuple(cohort.round for cohort in job.cohorts)
-            jobs[job.job_id] = JobView(
-                job.job_id, job.descriptor_digest, job.manifest_digests.reference, open_rounds
-            )
-        return ClusterView(
-            self._store.epoch,
-            jobs,
-            state.ended_job_ids.reference,
-            previous_jobs=self._create_previous_job_views(),
-            cdn=state.cdn,
-        )
+    def _record_reports(self, reply: ExchangeReply) -> dict[str, tuple[str, ...]]:
+        """Return ExchangeRequest.invited_ids."""
+        supervisor, sample, now = self._supervisor, self._pool.get_fleet_sample(), get_time()
+        if reply.fleet_snapshot is not None:
+            sample.merge_snapshot(reply.fleet_snapshot, now)
+        for report in reply.first_contacts:
+            if not sample.is_revoked(report.client_id, report.token_id):
+                sample.record_report(report, None, 0, now)
+        for job_id, reports in reply.job_reports.items():
+            # Clients report their last charges after a job has stopped.
+            if (runner := supervisor.runners.get(job_id)) and not runner.is_running:
+                with supervisor.contain_errors(job_id):
+                    runner.record_reports(reports)
+        return supervisor.allocator.route_reports(reply.job_reports, reply.first_contacts, now)
 
-    def _create_previous_job_views(self) -> dict[str, JobView]:
-        """Describe the last retained job that ran before the current one. Jobs run in submission order."""
-        state = self._store.state
-        earlier_jobs = itertools.takewhile(lambda job: job.job_id != state.current_job_id, state.jobs)
-        for job in reversed(list(earlier_jobs)):
-            if job.has_ended and (job.started_unix_seconds or job.latest_version > 0):
-                return {
-                    job.job_id: JobView(job.job_id, job.descriptor_digest, job.manifest_digests.reference, ())
-                }
-        return {}
-
-    def _update_announcement_number(self) -> int:
-        """The number increases when the job or the aggregators have changed."""
-        runner = self._supervisor.runner
-        announced = (
-            runner and (runner, runner.change_count, dict(runner.weights)),
-            self._pool.list_addresses(),
-        )
-        if announced != self._announced or not self._announcement_number:
-            self._announced, self._announcement_number = announced, self._announcement_number + 1
-            self._pool.changed.notify()
-        return self._announcement_number
-
-    def _create_announcement(self) -> Announcement:
-        runner, config = self._supervisor.runner, self._node.config
-        return Announcement(
-            position=runner.position if runner else self._store.position,
-            jobs={runner.job_id: runner.create_announcement()} if runner else {},
-            number=self._announcement_number,
-            aggregators=tuple(
-                replace(item, url=config.get_public_url(item.node_id, item.url))
-                for item in self._announced[1]
-            ),
-            download_urls=config.download_urls,
-        )
-
-    def _compute_idle_rate(self) -> float:
-        (lowest, highest), runner = _IDLE_RATE_RANGE, self._supervisor.runner
-        rate = runner.scheduler.invitations.idle_check_ins_per_second if runner else None
-        if rate is None or runner is None or runner.job.phase != "running":
-            return highest
-        return min(max(rate / max(len(self._pool.connected), 1), lowest), highest)
+    def _compute_check_in_demand(self) -> dict[str, float]:
+        aggregator_count, demand = max(len(self._pool.connected), 1), {}
+        for runner in self._supervisor.list_active_runners():
+            rate = runner.scheduler.invitations.idle_check_ins_per_second
+            demand[runner.job_id] = rate / aggregator_count if rate else _UNMEASURED_DEMAND
+        return demand

@@ -6,7 +6,8 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -62,6 +63,15 @@ class Eviction:
     reason: str
 
 
+class IncompleteRound(NamedTuple):
+    """A job's oldest round, while it lacks updates for min_updates."""
+
+    job_id: str
+    number: int
+    is_overdue: bool = False
+    """It has missed its deadline. Its clients may reach no spool that has free space."""
+
+
 class AggregatorPool:
     def __init__(self, registry: AggregatorRegistry, store: StateStore, revocations: RevocationStore) -> None:
         self.registry = registry
@@ -80,10 +90,7 @@ class AggregatorPool:
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""
         self.timeout_seconds = UNMEASURED_SECONDS
-        self.incomplete_round: tuple[str, int] | None = None
-        """The job and the number of the oldest round, while it lacks updates for min_updates."""
-        self.is_round_overdue = False
-        """The oldest round has missed its deadline. Its clients may reach no spool that has free space."""
+        """The cluster's failure timeout."""
         self.progress_count = 0
         """Increases whenever the deliveries or the live aggregators may have changed."""
         self.changed = ChangeSignal()
@@ -140,13 +147,17 @@ class AggregatorPool:
         """Return the live aggregators whose uploads await the key holders for over a stall timeout."""
         return [key for key, item in self.live.items() if item.check_delay_seconds > self.timeout_seconds]
 
-    def list_spool_limits(self) -> list[int]:
-        """Return the spool capacities of the aggregators that take uploads, or else of all that answer."""
-        return [item.status.spool_limit_bytes for item in (self._list_accepting() or self.connected).values()]
+    def list_spool_limits(self, job_id: str) -> list[int]:
+        """Return the job's spool quotas at the aggregators that take uploads, or else at all that answer."""
+        statuses = (item.status for item in (self._list_accepting() or self.connected).values())
+        no_rounds = JobProgress(())
+        return [
+            item.jobs.get(job_id, no_rounds).spool_limit_bytes or item.spool_limit_bytes for item in statuses
+        ]
 
-    def find_storage_outage(self) -> Reason | None:
-        """Return why no aggregator can store the updates that `incomplete_round` lacks, if that is so."""
-        problems = self._list_storage_problems()
+    def find_storage_outage(self, incomplete: IncompleteRound) -> Reason | None:
+        """Return why no aggregator can store the updates that the round lacks, if that is so."""
+        problems = self._list_storage_problems(incomplete)
         if not problems or any(job.can_merge_updates for job in problems.values()):
             return None
         causes = "; ".join(f"{node_id}: {job.storage_problem}" for node_id, job in sorted(problems.items()))
@@ -156,18 +167,24 @@ class AggregatorPool:
             "free disk space, raise spool_limit_bytes or add an aggregator",
         )
 
-    def assign_merges(self, node_id: str) -> dict[str, MergeRequest]:
-        """Return how `node_id` frees its full spool. A merged copy stays, else the first."""
-        problems = (
-            self._select_problems(self.live) if self.is_round_overdue else self._list_storage_problems()
-        )
+    def assign_merges(self, node_id: str, rounds: Iterable[IncompleteRound]) -> dict[str, MergeRequest]:
+        """Return how `node_id` frees its full spool."""
         # A new incarnation keeps the merged updates, so an aggregator that was just dropped may have some.
-        is_loss_recent = any(
-            time.monotonic() < item + self.timeout_seconds for item in self._loss_times.values()
-        )
-        if self.incomplete_round is None or node_id not in problems or is_loss_recent:
+        if any(time.monotonic() < item + self.timeout_seconds for item in self._loss_times.values()):
             return {}
-        job_id, number = self.incomplete_round
+        return {
+            item.job_id: self._assign_merge(node_id, item.job_id, item.number)
+            for item in rounds
+            if node_id
+            in (
+                self._select_problems(self.live, item)
+                if item.is_overdue
+                else self._list_storage_problems(item)
+            )
+        }
+
+    def _assign_merge(self, node_id: str, job_id: str, number: int) -> MergeRequest:
+        """Of an update at two aggregators, a merged copy stays, else the first."""
         foreign_ids: set[str] = set()
         for key, item, entry in self._list_rounds(job_id):
             if entry.round == number and key != node_id:
@@ -175,7 +192,7 @@ class AggregatorPool:
                 foreign_ids.update(entry.merged_ids, item.merging_ids, preferred_ids)
         held_ids = frozenset(self.connected[node_id].arrivals[job_id, number])
         self.connected[node_id].merging_ids |= held_ids - foreign_ids
-        return {job_id: MergeRequest(number, held_ids - foreign_ids, held_ids & foreign_ids)}
+        return MergeRequest(number, held_ids - foreign_ids, held_ids & foreign_ids)
 
     def get_progress(self, job_id: str, round_number: int) -> ProgressReported:
         entries = [
@@ -262,19 +279,21 @@ class AggregatorPool:
         draining_ids = self.draining_ids
         return {node_id: item for node_id, item in self.live.items() if node_id not in draining_ids}
 
-    def _list_storage_problems(self) -> dict[str, JobProgress]:
+    def _list_storage_problems(self, incomplete: IncompleteRound) -> dict[str, JobProgress]:
         """Return the problem of each aggregator, or nothing if one of them can still store an update."""
         accepting = self._list_accepting()
-        problems = self._select_problems(accepting)
+        problems = self._select_problems(accepting, incomplete)
         return problems if len(problems) == len(accepting) else {}
 
-    def _select_problems(self, aggregators: Mapping[str, LiveAggregator]) -> dict[str, JobProgress]:
-        """Return the progress of those `aggregators` that can store no update of `incomplete_round`."""
+    def _select_problems(
+        self, aggregators: Mapping[str, LiveAggregator], incomplete: IncompleteRound
+    ) -> dict[str, JobProgress]:
+        """Return the progress of those `aggregators` that can store no update of the round."""
         return {
             node_id: job
             for node_id, item in aggregators.items()
             for job_id, job in item.status.jobs.items()
-            if job.storage_problem and (job_id, job.rounds[0].round) == self.incomplete_round
+            if job.storage_problem and (job_id, job.rounds[0].round) == incomplete[:2]
         }
 
     def _list_rounds(self, job_id: str) -> Iterator[tuple[str, LiveAggregator, RoundProgress]]:

@@ -14,7 +14,7 @@ MAX_ROUTED_COHORT_SIZE = 64
 _FACTORS = [1.25**exponent for exponent in (*range(-1, -61, -1), *range(1, 61))]
 
 
-@functools.lru_cache(maxsize=4)
+@functools.lru_cache(maxsize=64)
 def choose_weights(
     base_weights: tuple[tuple[str, float], ...], cohorts: tuple[tuple[str, ...], ...]
 ) -> Mapping[str, float]:

@@ -20,9 +20,9 @@ from fedlap.transport.server import create_response, read_message
 SPACE_PATH = "/node/v1/disk-space"  # POST SpaceRequest -> SpaceReply
 
 MIN_RESERVE_BYTES = 4 * 2**20
-# The current job's next patches, each counted as a whole block. Later ones count like its latest ones.
+# A job's next patches, each counted as a whole block. Later ones count like its latest ones.
 _RESERVED_PATCH_COUNT = 16
-# The job keeps this share of a disk that is too small for its patches, so that it does not block the queue.
+# Jobs keep this share of a disk that is too small for their patches, so that they block no submission.
 _MIN_PATCH_SPACE_SHARE = 0.75
 _MASTER_BYTES_PER_PARAMETER = 4
 _PEER_TIMEOUT_SECONDS = 2.0
@@ -115,17 +115,19 @@ class DiskSpace:
     async def _require_space(
         self, replies: Mapping[str, SpaceReply], state: ServiceState, working_bytes: int
     ) -> None:
-        """The current job keeps the space for all its patches, or else most of what a disk has."""
+        """The started jobs keep the space for all their patches, or else most of what a disk has."""
         next_bytes = await self._compute_reserve(state, _RESERVED_PATCH_COUNT)
-        self._require_reserve(replies, max(next_bytes, working_bytes))
+        self._require_reserve(
+            replies, max(next_bytes, working_bytes + next_bytes * any(job.is_started for job in state.jobs))
+        )
         total_bytes = await self._compute_reserve(state)
-        queued = await self._blobs.load_descriptors(job for job in state.jobs if job.phase == "queued")
-        queued_bytes = sum(block.size_bytes for _, item in queued for block in item.layout.blocks)
+        later_jobs = await self._blobs.load_descriptors([job for job in state.jobs if not job.has_ended][1:])
+        model_bytes = sum(block.size_bytes for _, item in later_jobs for block in item.layout.blocks)
         for node_id, reply in replies.items():
             if reply.free_bytes >= total_bytes:
                 self._require_reserve({node_id: reply}, total_bytes)
             elif reply.free_bytes >= next_bytes:
-                share_bytes = int(_MIN_PATCH_SPACE_SHARE * (reply.free_bytes + queued_bytes))
+                share_bytes = int(_MIN_PATCH_SPACE_SHARE * (reply.free_bytes + model_bytes))
                 self._require_reserve({node_id: reply}, min(share_bytes, total_bytes))
 
     def _require_reserve(self, replies: Mapping[str, SpaceReply], reserve_bytes: int) -> None:
@@ -139,17 +141,19 @@ class DiskSpace:
             )
 
     async def _compute_reserve(self, state: ServiceState, max_round_count: int | None = None) -> int:
-        """One job runs at a time, so the largest need of an unended job suffices."""
-        sizes = [MIN_RESERVE_BYTES]
+        """A queued job starts in place of another, so only the needs of the started jobs add up."""
+        started_bytes, queued_bytes = 0, MIN_RESERVE_BYTES
         for job, descriptor in await self._blobs.load_descriptors(
             job for job in state.jobs if not job.has_ended
         ):
             max_block_size_bytes = max(block.size_bytes for block in descriptor.layout.blocks)
             patch_bytes = estimate_patch_bytes(job, max_block_size_bytes, max_round_count or job.spec.rounds)
-            sizes.append(
-                estimate_working_bytes(descriptor, job.masters) + patch_bytes * (job.phase != "queued")
-            )
-        return max(sizes)
+            working_bytes = estimate_working_bytes(descriptor, job.masters)
+            if job.is_started:
+                started_bytes += working_bytes + patch_bytes
+            else:
+                queued_bytes = max(queued_bytes, working_bytes)
+        return max(started_bytes, queued_bytes)
 
     def _measure_free_bytes(self) -> int:
         return shutil.disk_usage(self._blobs.store.directory).free

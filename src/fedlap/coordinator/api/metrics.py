@@ -9,6 +9,8 @@ from prometheus_client.registry import Collector
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.service_state import JobRecord
 
+_Family = GaugeMetricFamily | CounterMetricFamily
+
 
 class LeaderCollector(Collector):
     def __init__(self, get_leader: Callable[[], Leader | None]) -> None:
@@ -32,12 +34,16 @@ class LeaderCollector(Collector):
         for labels, job_count in Counter((status.phase, status.reason_code) for status in statuses).items():
             phases.add_metric(labels, job_count)
         yield phases
-        if (job := leader.store.state.get_current_job()) is not None:
-            yield from _collect_job_metrics(job)
+        families: dict[str, _Family] = {}
+        for job in leader.store.state.list_monitored_jobs():
+            for family_type, name, description, value in _list_job_values(job):
+                family = families.setdefault(name, family_type(name, description, labels=["job_id"]))
+                family.add_metric([job.job_id], value)
+        yield from families.values()
 
 
-def _collect_job_metrics(job: JobRecord) -> Iterator[Metric]:
-    yield GaugeMetricFamily("fedlap_job_version", "Latest version of the current job.", job.latest_version)
+def _list_job_values(job: JobRecord) -> Iterator[tuple[type[_Family], str, str, float]]:
+    yield GaugeMetricFamily, "fedlap_job_version", "The job's latest version.", job.latest_version
     if not job.history:
         return
     last = job.history[-1]
@@ -58,8 +64,6 @@ def _collect_job_metrics(job: JobRecord) -> Iterator[Metric]:
     }
     for name, (description, value) in gauges.items():
         if value is not None:
-            yield GaugeMetricFamily(f"fedlap_round_{name}", description, value)
+            yield GaugeMetricFamily, f"fedlap_round_{name}", description, value
     counted_count = sum(summary.counted_count for summary in job.history)
-    yield CounterMetricFamily(
-        "fedlap_job_counted_updates", "Updates counted in the current job.", counted_count
-    )
+    yield CounterMetricFamily, "fedlap_job_counted_updates", "Updates counted in the job.", counted_count

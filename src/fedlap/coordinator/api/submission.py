@@ -28,6 +28,7 @@ from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, list_blob_sizes
+from fedlap.protocol.privacy import FormalGuarantee
 
 
 @dataclass(frozen=True)
@@ -75,6 +76,7 @@ class Submission:
             model = create_continued_model(chain, message.origin.version)
         assert model is not None
         _check_layout(model)
+        await self._list_awaited_ids(None)
         descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)
         planned, _ = await self._plan_job(descriptor)
         await self._space.require_cluster_space(self._store.state, planned, dict(list_blob_sizes(model)))
@@ -149,6 +151,24 @@ class Submission:
             job = replace(job, masking=replace(job.get_masking(), guarantee=guarantee))
         return job, entry_digests or ()
 
+    async def _list_awaited_ids(self, guarantee: FormalGuarantee | None) -> tuple[str, ...]:
+        """Return the unended jobs among the origin, after_job_id, and those whose budget the job would spend.
+
+        A job with a lower epsilon in the same account could pay for no round after this job's.
+        """
+        message, state = self._message, self._store.state
+        job_ids = [message.origin.job_id] if message.origin else []
+        if message.after_job_id is not None and message.after_job_id not in state.ended_job_ids:
+            job_ids.append(state.get_job(message.after_job_id).job_id)
+        if guarantee is not None:
+            for _, other in await self._blobs.load_descriptors(
+                job for job in state.jobs if not job.has_ended
+            ):
+                limit = other.guarantee
+                if limit and limit.account == guarantee.account and limit.epsilon < guarantee.epsilon:
+                    job_ids.append(other.job_id)
+        return tuple(job.job_id for job in state.list_unended_jobs(dict.fromkeys(job_ids)))
+
     async def _load_origin(self) -> JobDescriptor | None:
         if (origin := self._message.origin) is None:
             return None
@@ -188,6 +208,7 @@ class Submission:
             if await self._is_repeated():
                 return
             descriptor, entry_digests = await self._plan_job(replace(descriptor, nonce=secrets.token_hex(8)))
+            awaited_ids = await self._list_awaited_ids(descriptor.guarantee)
             if descriptor.masking is not None:
                 key_holders = self._leader.key_holders
                 descriptor = await register_job(descriptor, key_holders, store.lineage_id, entry_digests)
@@ -201,6 +222,7 @@ class Submission:
                 submitted_unix_seconds=time.time(),
                 submitter=actor.subject,
                 has_imported_model=descriptor.origin is None,
+                awaited_job_ids=awaited_ids,
                 privacy=describe_privacy(descriptor),
                 descriptor_digest=descriptor_digest,
                 origin_entry_digests=entry_digests,

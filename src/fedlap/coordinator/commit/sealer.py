@@ -8,10 +8,9 @@ request, so every later attempt of any leader finishes the round from them, with
 """
 
 import asyncio
-import itertools
 import logging
 import time
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 
 import numpy as np
 
@@ -47,6 +46,8 @@ logger = logging.getLogger(__name__)
 
 
 class Sealer:
+    """Seals the rounds of one job."""
+
     def __init__(
         self,
         node: NodeContext,
@@ -54,13 +55,14 @@ class Sealer:
         blobs: LocalBlobs,
         pool: AggregatorPool,
         monitor: LinkMonitor,
+        attempt_numbers: Iterator[int],
     ) -> None:
         self._node = node
         self._store = store
         self._blobs = blobs
         self._pool = pool
         self._monitor = monitor
-        self._attempt_numbers = itertools.count(1)
+        self._attempt_numbers = attempt_numbers
         self._request_timeout = AdaptiveTimeout()
         self._gathering: Gathering | None = None
         self._refused_round: RoundReference | None = None
@@ -90,9 +92,12 @@ class Sealer:
             preparer = VersionPreparer(self._blobs, chain, job)
             return await preparer.prepare_version(self.collect_round(chain, attempt))
         except FedlapError as error:
-            logger.warning("seal attempt %d of round %d failed: %s", label.attempt, label.round, error)
+            fields = {"job_id": job.job_id}
+            logger.warning(
+                "seal attempt %d of round %d failed: %s", label.attempt, label.round, error, extra=fields
+            )
             if isinstance(error, AggregatorError):
-                self._monitor.report_seal_failure(error.node_id, label.round, start_time, str(error))
+                self._monitor.report_seal_failure(error.node_id, label, start_time, str(error))
             await attempt.unfreeze_round()
             uncounted_ids = error.uncounted_ids if isinstance(error, SelectionError) else frozenset()
             has_durable_sums = self._get_job(chain).sealed_round is not None
@@ -169,6 +174,7 @@ class Sealer:
         digests = await asyncio.gather(
             self._blobs.write_blob(contributors), self._blobs.write_blob(sums.data.cast("B"))
         )
+        await self._store.prefetch_round_blobs(digests)
         await self._record_seal(chain, SealedRound(*digests))
         await reach_step("release.sums_durable")
         return selection, sums

@@ -100,9 +100,9 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
 
 def apply_cluster_problems(view: JobView, report: ClusterReport) -> JobView:
     """Return `view`, marked as halted if a problem of the whole cluster stops its job."""
-    if view.phase != "running" or view.job_id != report.halted_job_id:
+    if view.phase != "running" or view.job_id not in report.halted_job_ids:
         return view
-    cause = next(item for item in report.problems if halts_job(item, is_masked=view.is_masked))
+    cause = next(item for item in report.problems if halts_job(item, view.job_id, is_masked=view.is_masked))
     end = Answer("Unknown", cause.message, "warning")
     return replace(view, is_halted=True, needs_attention=True, answers=view.answers | {"end": end})
 

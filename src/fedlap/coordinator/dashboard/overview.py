@@ -49,12 +49,14 @@ class JobEntry(msgspec.Struct, frozen=True):
     job_id: str
     name: str
     phase: JobPhase
+    latest_version: int
+    round_count: int
 
 
 class JobsOverview(msgspec.Struct, frozen=True):
     entries: list[JobEntry]
     selected: JobView | None
-    """The requested job if it exists, or else the one that runs or ran last."""
+    """The requested job if it exists, or else the oldest that runs or is paused, or the last that ran."""
 
 
 class Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -64,7 +66,7 @@ class Overview(msgspec.Struct, frozen=True, kw_only=True):
     leader_id: str | None
     problems: tuple[Problem, ...]
     notices: tuple[Problem, ...]
-    halted_job_id: str | None
+    halted_job_ids: tuple[str, ...]
     nodes: list[NodeRow]
     jobs: JobsOverview | None
     """None unless a majority has just confirmed the leader's state."""
@@ -115,7 +117,7 @@ class OverviewApi:
                 leader_id=report.leader_id,
                 problems=report.problems,
                 notices=report.notices,
-                halted_job_id=report.halted_job_id,
+                halted_job_ids=report.halted_job_ids,
                 nodes=list_node_rows(report),
                 jobs=jobs if isinstance(jobs, JobsOverview) else None,
             )
@@ -143,11 +145,13 @@ class OverviewApi:
         leader = self._require_leader()
         await leader.store.confirm_state()
         state, job_id = leader.store.state, request.query.get("job")
-        current_job, now = state.get_current_job(), get_time()
-        job = next((job for job in state.jobs if job.job_id == job_id), current_job)
+        job, now = state.find_job(job_id or "") or next(iter(state.list_monitored_jobs()), None), get_time()
         return create_response(
             JobsOverview(
-                [JobEntry(job.job_id, job.spec.name, job.phase) for job in state.jobs],
+                [
+                    JobEntry(job.job_id, job.spec.name, job.phase, job.latest_version, job.spec.rounds)
+                    for job in state.jobs
+                ],
                 None if job is None else create_job_view(leader.describe_job(job), now),
             )
         )

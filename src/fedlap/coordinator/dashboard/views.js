@@ -86,13 +86,13 @@ function renderCluster(connection) {
 }
 
 // Options are changed in place, so that the list is current while it has the focus or is open.
-function renderJobPicker(entries, selectedJobId, isLive, haltedJobId) {
+function renderJobPicker(entries, selectedJobId, isLive, haltedJobIds) {
   const picker = getElement("job-picker");
   picker.hidden = !entries.length;
-  renderOnChange("job-picker", [entries, selectedJobId, isLive, haltedJobId], () => {
+  renderOnChange("job-picker", [entries, selectedJobId, isLive, haltedJobIds], () => {
     picker.length = entries.length;
     entries.forEach(({ job_id: value, name, phase }, index) => {
-      const text = `${name ? `${name} · ` : ""}${value}${isLive ? ` (${value === haltedJobId ? "halted" : phase})` : ""}`;
+      const text = `${name ? `${name} · ` : ""}${value}${isLive ? ` (${haltedJobIds.includes(value) ? "halted" : phase})` : ""}`;
       Object.assign(picker.options[index], { value, text });
     });
     picker.value = selectedJobId;
@@ -104,8 +104,15 @@ function listJobNotices({ overview, jobs, jobId, answeredJobId, hasLiveJobs, job
   if (!hasLiveJobs) return [`Not live. The job is shown as it was at ${formatTime(jobsTime)}.`];
   if (!jobs.entries.length) return ["No job has been submitted. Submit one with ", ...formatCode("`fedlap job submit`.")];
   if (!isShown) return [answeredJobId === jobId ? `No job has the id ${jobId}. It may have expired.` : "Loading…"];
-  const current = jobs.entries.find((entry) => ["running", "paused"].includes(entry.phase) && entry.job_id !== jobId);
-  return current ? [`Another job is ${current.job_id === overview.halted_job_id ? "halted" : current.phase}: `, createJobLink(current.job_id, current.name || current.job_id)] : [];
+  const others = jobs.entries.filter((entry) => ["running", "paused"].includes(entry.phase) && entry.job_id !== jobId);
+  const getPhase = (entry) => (overview.halted_job_ids.includes(entry.job_id) ? "halted" : entry.phase);
+  const createLink = (entry) => createJobLink(entry.job_id, entry.name || entry.job_id);
+  if (others.length === 1) return [`Another job is ${getPhase(others[0])}: `, createLink(others[0])];
+  return others.flatMap((entry, index) => [
+    index ? ", " : "Other jobs: ",
+    createLink(entry),
+    ` (${getPhase(entry)}, ${entry.latest_version}/${entry.round_count})`,
+  ]);
 }
 
 function renderJob(job, isLive) {
@@ -149,7 +156,7 @@ export function renderPage(connection) {
   const { jobs, jobId, hasLiveJobs } = connection;
   const isShown = Boolean(jobs?.selected) && jobs.selected.job_id === jobId;
   renderCluster(connection);
-  renderJobPicker(jobs?.entries ?? [], jobId, hasLiveJobs, connection.overview?.halted_job_id);
+  renderJobPicker(jobs?.entries ?? [], jobId, hasLiveJobs, connection.overview?.halted_job_ids ?? []);
   const notices = connection.overview ? listJobNotices(connection, isShown) : [];
   getElement("job-notice").hidden = !notices.length;
   renderChildren("job-notice", [createElement("p", {}, ...notices)]);

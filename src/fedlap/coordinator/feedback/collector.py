@@ -48,6 +48,9 @@ class FeedbackCollector:
         seconds = self._train_seconds.get(round_number, {}).values()
         return median(seconds) if len(seconds) >= max(counted_count / 2, 1) else None
 
+    def count_load_errors(self) -> int:
+        return self._refusing_ids["load_error"].estimate_count()
+
     def summarise_refusals(self) -> tuple[RefusalSummary, ...]:
         """Return the most common messages of each reason, and the count of its other clients."""
         summaries = []

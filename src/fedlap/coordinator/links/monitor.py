@@ -25,6 +25,7 @@ from fedlap.coordinator.links.verdict import (
 )
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.protocol.probe_messages import ProbeRequest
+from fedlap.protocol.seal_messages import SealLabel
 from fedlap.replication.service import Leadership
 from fedlap.runtime.key_holders import select_leader_id
 from fedlap.runtime.node import NodeContext
@@ -46,6 +47,10 @@ _SEAL_FAILURE_TIMEOUTS = 7
 _CONGESTED_LEADER_SLOWDOWN = 16
 
 
+_RoundKey = tuple[str, int]
+"""A job id and a round."""
+
+
 class LinkMonitor:
     def __init__(self, node: NodeContext, leadership: Leadership, pool: AggregatorPool) -> None:
         self._key_holders = node.key_holders
@@ -57,7 +62,7 @@ class LinkMonitor:
         self._is_probe_requested = False
         self._seal_failures: dict[Link, str] = {}
         """Links that keep failing the seal. A hung disk does that, and passes every probe."""
-        self._failing_since: dict[tuple[str, int], float] = {}
+        self._failing_since: dict[tuple[str, _RoundKey], float] = {}
         self._readmissions: dict[str, tuple[float, int]] = {}
         """By aggregator: the time of its next probe, and the stall timeouts until the one after it."""
 
@@ -74,25 +79,25 @@ class LinkMonitor:
         self._is_probe_requested = True
         self._requested.notify()
 
-    def report_seal_failure(self, node_id: str, round_number: int, start_time: float, message: str) -> None:
+    def report_seal_failure(self, node_id: str, label: SealLabel, start_time: float, message: str) -> None:
         """Only an aggregator that has answered the leader throughout is at fault without a failed link."""
         aggregator, timeout_seconds = self._pool.live.get(node_id), self._pool.timeout_seconds
-        failing_since = self._failing_since.get((node_id, round_number), start_time)
-        self._failing_since = {
-            key: item for key, item in self._failing_since.items() if key[1] == round_number
-        }
+        round_key = label.job_id, label.round
+        failing_since = self._failing_since.get((node_id, round_key), start_time)
+        open_keys = {key for item in self._pool.connected.values() for key in item.arrivals} | {round_key}
+        self._failing_since = {key: item for key, item in self._failing_since.items() if key[1] in open_keys}
         if aggregator is None or not aggregator.has_answered_since(failing_since, timeout_seconds / 2):
-            self._failing_since.pop((node_id, round_number), None)
+            self._failing_since.pop((node_id, round_key), None)
         else:
-            self._failing_since[node_id, round_number] = failing_since
+            self._failing_since[node_id, round_key] = failing_since
             if time.monotonic() - failing_since > timeout_seconds:
                 self._seal_failures = {(LEADER_ID, node_id): message}
         self.request_probe()
 
     async def _watch_aggregators(self) -> None:
         pool = self._pool
-        lagging: set[tuple[str, int]] = set()
-        probed: set[tuple[str, int]] = set()
+        lagging: set[tuple[str, _RoundKey]] = set()
+        probed: set[tuple[str, _RoundKey]] = set()
         while True:
             await self._requested.wait_until(lambda: self._is_probe_requested, pool.timeout_seconds / 2)
             members = pool.live
@@ -320,14 +325,15 @@ def _compute_seal_sample_size(members: Mapping[str, LiveAggregator]) -> float:
     return _SEAL_SHARE * max(sizes, default=0)
 
 
-def _find_lagging_rounds(aggregators: Mapping[str, LiveAggregator]) -> set[tuple[str, int]]:
+def _find_lagging_rounds(aggregators: Mapping[str, LiveAggregator]) -> set[tuple[str, _RoundKey]]:
     """Return (node id, round) where most uploads are still arriving, while another node has nearly all."""
     lagging, finished_rounds = set(), set()
     for node_id, aggregator in aggregators.items():
-        for progress, client_ids in zip(aggregator.status.rounds, aggregator.arrivals.values(), strict=True):
+        rounds = zip(aggregator.status.rounds, aggregator.arrivals.items(), strict=True)
+        for progress, (round_key, client_ids) in rounds:
             delivered_count = len(client_ids)
             if progress.active_upload_count > delivered_count:
-                lagging.add((node_id, progress.round))
+                lagging.add((node_id, round_key))
             elif delivered_count > 3 * progress.active_upload_count:
-                finished_rounds.add(progress.round)
+                finished_rounds.add(round_key)
     return {entry for entry in lagging if entry[1] in finished_rounds}

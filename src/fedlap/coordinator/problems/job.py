@@ -22,7 +22,7 @@ _FIXES = {
 
 
 def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[Problem]) -> Problem | None:
-    """Return what the operator must do about the current job. A deliberate pause alone is no problem."""
+    """Return what the operator must do about a job. A deliberate pause alone is no problem."""
     name = f"Job {job.job_id}"
     if job.phase == "paused" and (queued_count or job.reason_code != "paused"):
         queue = f", and blocks {queued_count} queued job{'s' * (queued_count > 1)}" if queued_count else ""
@@ -30,9 +30,11 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
         condition = ", if the key holders' data has returned," if job.reason_code == "key_lost" else ""
         resumption = f" or{condition} `fedlap job resume {job.job_id}`"
         fix = f"See `fedlap job status {job.job_id}`. Run `fedlap job cancel {job.job_id}`{resumption}."
-        return Problem("job_paused", None, f"{name} is paused{cause}{queue}.", fix)
+        return Problem("job_paused", None, f"{name} is paused{cause}{queue}.", fix, job.job_id)
     is_masked = job.privacy != PLAIN_PRIVACY
-    if job.progress is None or any(halts_job(item, is_masked=is_masked) for item in node_problems):
+    if job.progress is None or any(
+        halts_job(item, job.job_id, is_masked=is_masked) for item in node_problems
+    ):
         return None
     if not job.progress.is_overdue and job.reason_code not in _OUTAGE_CODES:
         return None
@@ -42,10 +44,14 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
     if node_problems:
         fix = f"Resolve the other problems first. If the job still waits: {fix}"
     if job.reason_code in _OUTAGE_CODES:
-        return Problem("job_blocked", None, f"{name} cannot commit: {job.reason}.", fix)
+        return Problem("job_blocked", None, f"{name} cannot commit: {job.reason}.", fix, job.job_id)
     duration = format_duration(job.progress.wait_seconds)
     return Problem(
-        "job_overdue", None, f"{name} is overdue, with no commit for {duration}: {job.reason}.", fix
+        "job_overdue",
+        None,
+        f"{name} is overdue, with no commit for {duration}: {job.reason}.",
+        fix,
+        job.job_id,
     )
 
 

@@ -6,12 +6,18 @@ import msgspec
 class Problem(msgspec.Struct, frozen=True):
     code: str
     node_id: str | None
-    """None if it concerns the whole cluster or its job."""
+    """None if it concerns the whole cluster or a job."""
     message: str
     fix: str
+    job_id: str | None = None
 
 
-def halts_job(problem: Problem, *, is_masked: bool) -> bool:
+def halts_job(problem: Problem, job_id: str, *, is_masked: bool) -> bool:
     """Return whether `problem` rules out any commit. An overdue job may still commit by itself."""
     is_relevant = is_masked or not problem.code.startswith("key_holder")
-    return problem.node_id is None and problem.code != "job_overdue" and is_relevant
+    return (
+        problem.node_id is None
+        and problem.job_id in (None, job_id)
+        and problem.code != "job_overdue"
+        and is_relevant
+    )

@@ -19,16 +19,19 @@ ValueT = TypeVar("ValueT")
 
 
 class _Header(msgspec.Struct):
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
 
 
 class _Payload(msgspec.Struct, kw_only=True):
-    format_version: Literal[2] = 2
+    format_version: Literal[2, 3] = 3
     state: ServiceState
-    """Its `jobs` has only the current job."""
+    """Its `jobs` has only the running and paused jobs."""
     other_jobs: Digest
     """Index blob of the queued and ended jobs, which no round changes."""
-    current_job_index: int
+    job_indexes: tuple[int, ...] = ()
+    """The index of each of `state.jobs` among all jobs."""
+    current_job_index: int | msgspec.UnsetType = msgspec.UNSET
+    """In format 2, whose `state` has at most one job."""
 
 
 class _RevocationState(msgspec.Struct):
@@ -68,8 +71,8 @@ class StateCodec:
         """Keeps the segments of the latest state in the loader."""
 
     def encode_state(self, state: ServiceState, is_stored: Callable[[str], bool]) -> EncodedState:
-        current_jobs = tuple(job for job in state.jobs if job.job_id == state.current_job_id)
-        other_jobs = tuple(job for job in state.jobs if job.job_id != state.current_job_id)
+        started_jobs = tuple(job for job in state.jobs if job.is_started)
+        other_jobs = tuple(job for job in state.jobs if not job.is_started)
         encoded = EncodedState()
         digest, stored_jobs = self._other_jobs
         if digest is None or other_jobs != stored_jobs or not is_stored(digest):
@@ -81,11 +84,11 @@ class StateCodec:
             self._other_jobs = digest, other_jobs
         encoded.indexes.append(digest)
         payload = _Payload(
-            state=replace(state, jobs=current_jobs),
+            state=replace(state, jobs=started_jobs),
             other_jobs=digest,
-            current_job_index=state.jobs.index(current_jobs[0]) if current_jobs else 0,
+            job_indexes=tuple(index for index, job in enumerate(state.jobs) if job.is_started),
         )
-        encoded.payload = _encode_value(payload, current_jobs, encoded, is_stored)
+        encoded.payload = _encode_value(payload, started_jobs, encoded, is_stored)
         return encoded
 
     async def decode_state(self, payload: bytes | None) -> ServiceState:
@@ -103,8 +106,11 @@ class StateCodec:
             data = await self._read_blob(stored.other_jobs)
             jobs = (await self._decode_value(data, IndexBlob[tuple[JobRecord, ...]])).content
             self._other_jobs = stored.other_jobs, jobs
-        index = stored.current_job_index
-        self._decoded_state = replace(stored.state, jobs=(*jobs[:index], *stored.state.jobs, *jobs[index:]))
+        all_jobs, only_index = list(jobs), stored.current_job_index
+        indexes = stored.job_indexes if only_index is msgspec.UNSET else (only_index,)
+        for index, job in zip(indexes, stored.state.jobs, strict=False):
+            all_jobs.insert(index, job)
+        self._decoded_state = replace(stored.state, jobs=tuple(all_jobs))
         return self._decoded_state
 
     async def decode_revocations(self, payload: bytes) -> Log[str]:

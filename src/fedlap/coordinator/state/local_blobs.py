@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 from collections.abc import Iterable
 
@@ -22,14 +23,19 @@ _RETRY_SECONDS = 1.0
 logger = logging.getLogger(__name__)
 
 
+@dataclasses.dataclass
+class _FollowedChain:
+    chain: ManifestChain | None = None
+    digests: BlobLog = dataclasses.field(default_factory=BlobLog)
+    """`chain` is a prefix of these."""
+    lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
+
+
 class LocalBlobs(ReplicaBlobs):
     def __init__(self, replication: ReplicationService) -> None:
         super().__init__(replication)
         self.codec = StateCodec(self.read_blob)
-        self._current_chain: ManifestChain | None = None
-        self._current_digests = BlobLog()
-        """`_current_chain` is a prefix of these."""
-        self._chain_lock = asyncio.Lock()
+        self._chains: dict[str, _FollowedChain] = {}
         self._working_blobs: tuple[bytes | None, set[str]] = None, set()
         """A payload, and the working blobs of its jobs."""
 
@@ -43,10 +49,12 @@ class LocalBlobs(ReplicaBlobs):
                 logger.warning("decoding the record failed and is retried: %s", error)
                 await asyncio.sleep(_RETRY_SECONDS)
             else:
-                if (job := state.get_current_job()) is not None:
+                jobs = {job.job_id: job for job in state.list_announced_jobs()}
+                self._chains = {job_id: item for job_id, item in self._chains.items() if job_id in jobs}
+                for job in reversed(jobs.values()):
                     # The leader reads the chain again, and reports the error as that of the job.
                     with contextlib.suppress(Exception):
-                        await self._update_current_chain(job)
+                        await self._update_chain(job)
                 await self._replication.wait_for_other_payload(payload)
 
     def is_live(self, digest: str) -> bool:
@@ -79,21 +87,21 @@ class LocalBlobs(ReplicaBlobs):
         await self._extend_chain(chain, job)
         return chain
 
-    async def load_current_chain(self, job: JobRecord) -> ManifestChain:
+    async def load_followed_chain(self, job: JobRecord) -> ManifestChain:
         """Like `load_chain`, but read only the manifests that `follow_records` has not read."""
-        chain = await self._update_current_chain(job)
+        chain = await self._update_chain(job)
         return chain.copy_prefix(len(job.manifest_digests))
 
-    async def _update_current_chain(self, job: JobRecord) -> ManifestChain:
-        async with self._chain_lock:
-            chain = self._current_chain
-            shared_count = job.manifest_digests.count_shared_entries(self._current_digests)
+    async def _update_chain(self, job: JobRecord) -> ManifestChain:
+        followed = self._chains.setdefault(job.job_id, _FollowedChain())
+        async with followed.lock:
+            chain, shared_count = followed.chain, job.manifest_digests.count_shared_entries(followed.digests)
             if chain is None or shared_count == 0:
                 chain = ManifestChain(await self.read_blob(job.descriptor_digest))
             elif shared_count < len(chain.digests):
                 # The previous record was not committed, and another version has replaced its last one.
                 chain = chain.copy_prefix(shared_count)
-            self._current_chain, self._current_digests = chain, job.manifest_digests
+            followed.chain, followed.digests = chain, job.manifest_digests
             await self._extend_chain(chain, job)
             return chain
 

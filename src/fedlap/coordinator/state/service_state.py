@@ -15,7 +15,11 @@ from fedlap.protocol.operator_messages import JobPhase, RoundSummary
 from fedlap.protocol.privacy import PLAIN_PRIVACY
 from fedlap.protocol.statistics import JobQuality
 
+MAX_STARTED_JOBS = 32
+MAX_STARTED_CLIENTS_PER_ROUND = 200_000
+"""Limits on the running and paused jobs together, whose cohorts every record holds. Further jobs queue."""
 MAX_QUEUED_JOBS = 32
+_ANNOUNCED_ENDED_JOB_COUNT = 4
 
 _PHASE_TRANSITIONS: dict[str, tuple[JobPhase, tuple[JobPhase, ...]]] = {
     "pause": ("paused", ("running",)),
@@ -64,6 +68,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Version 0 came from the submitter, not from another job. Releases before 0.4.0 did not record it."""
     expired_job_ids: tuple[str, ...] = ()
     """The jobs that its submission deleted."""
+    awaited_job_ids: tuple[str, ...] = ()
+    """The job stays queued until these have ended."""
     privacy: str = PLAIN_PRIVACY
     """The descriptor's privacy settings in words."""
     quality: JobQuality = JobQuality()
@@ -97,6 +103,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def latest_version(self) -> int:
         return len(self.manifest_digests) - 1
 
+    @property
+    def active_unix_seconds(self) -> float | None:
+        """The time of the latest commit, or else of the start."""
+        return self.history[-1].committed_unix_seconds if self.history else self.started_unix_seconds
+
     def get_accepted_version(self) -> int:
         """The divergence check ignores the rounds up to this version."""
         return self.resumed_version if self.accepted_version is None else self.accepted_version
@@ -105,6 +116,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Return the digests that a later record releases. Only coordinators may read them."""
         sealed = self.sealed_round
         return [*self.masters.values(), *((sealed.contributors, sealed.sums) if sealed else ())]
+
+    @property
+    def is_started(self) -> bool:
+        return self.phase in ("running", "paused")
 
     @property
     def has_ended(self) -> bool:
@@ -120,8 +135,6 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """The FORMAT_VERSION for which a leader has run upgrade_state."""
     jobs: tuple[JobRecord, ...] = ()
     """In submission order."""
-    current_job_id: str | None = None
-    """The job that runs or is paused, or else the last one that ran."""
     ended_job_ids: Log[str] = msgspec.field(default_factory=Log)
     """Every job that has ended, including the expired ones."""
     revocations: Log[str] = msgspec.field(default_factory=Log)
@@ -139,14 +152,31 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     unlogged_entry_count: int = 0
     """The last entries of `audit_log` that a restore has added, until a leader has logged them."""
 
-    def get_job(self, job_id: str) -> JobRecord:
-        for job in self.jobs:
-            if job.job_id == job_id:
-                return job
-        raise NotFoundError(f"no job has the id {job_id!r}")
+    def find_job(self, job_id: str) -> JobRecord | None:
+        return next((job for job in reversed(self.jobs) if job.job_id == job_id), None)
 
-    def get_current_job(self) -> JobRecord | None:
-        return None if self.current_job_id is None else self.get_job(self.current_job_id)
+    def get_job(self, job_id: str) -> JobRecord:
+        if (job := self.find_job(job_id)) is None:
+            raise NotFoundError(f"no job has the id {job_id!r}")
+        return job
+
+    def list_running_ids(self) -> list[str]:
+        return [job.job_id for job in self.jobs if job.phase == "running"]
+
+    def list_announced_jobs(self) -> list[JobRecord]:
+        """Return the last ended jobs, whose clients may lack the final version, then the started ones."""
+        ended_jobs = sorted(
+            (job for job in self.jobs if job.has_ended and (job.started_unix_seconds or job.history)),
+            key=lambda job: job.active_unix_seconds or 0.0,
+        )
+        return ended_jobs[-_ANNOUNCED_ENDED_JOB_COUNT:] + [job for job in self.jobs if job.is_started]
+
+    def list_monitored_jobs(self) -> list[JobRecord]:
+        """Return the running and paused jobs, or else the last one that ran."""
+        return [job for job in self.jobs if job.is_started] or self.list_announced_jobs()[-1:]
+
+    def list_unended_jobs(self, job_ids: Iterable[str]) -> list[JobRecord]:
+        return [job for job in map(self.find_job, job_ids) if job is not None and not job.has_ended]
 
     def replace_job(self, job: JobRecord) -> "ServiceState":
         jobs = tuple(job if old.job_id == job.job_id else old for old in self.jobs)
@@ -193,17 +223,18 @@ def list_expired_ids(state: ServiceState, retained_job_count: int | None) -> tup
         ),
     )
     expired_jobs = ended_jobs[: max(len(ended_jobs) - retained_job_count, 0)]
-    return tuple(job.job_id for job in expired_jobs if job.job_id != state.current_job_id)
+    return tuple(job.job_id for job in expired_jobs)
 
 
-def start_next_job(state: ServiceState, unix_seconds: float | None = None) -> ServiceState:
-    """Make the oldest queued job current, unless the current job has not ended."""
-    current_job = state.get_current_job()
-    next_job = next((job for job in state.jobs if job.phase == "queued"), None)
-    if next_job is None or (current_job is not None and not current_job.has_ended):
-        return state
-    next_job = replace(next_job, phase="running", started_unix_seconds=unix_seconds)
-    return replace(state.replace_job(next_job), current_job_id=next_job.job_id)
+def start_queued_jobs(state: ServiceState, unix_seconds: float | None = None) -> ServiceState:
+    """Start the jobs that await no other, oldest first. Return `state` itself if none starts."""
+    for job in state.jobs:
+        if job.phase == "queued" and not state.list_unended_jobs(job.awaited_job_ids):
+            sizes = [item.spec.clients_per_round for item in state.jobs if item.is_started or item is job]
+            if len(sizes) > MAX_STARTED_JOBS or sum(sizes) > MAX_STARTED_CLIENTS_PER_ROUND:
+                break
+            state = state.replace_job(replace(job, phase="running", started_unix_seconds=unix_seconds))
+    return state
 
 
 def control_job(

@@ -1,9 +1,11 @@
 """The leader's access to the replicated state."""
 
 import asyncio
+import contextvars
 import logging
 import time
 from collections.abc import Callable, Collection
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -11,22 +13,37 @@ from msgspec.structs import replace
 from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
+from fedlap.failpoints import current_round
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.device_messages import RecordPosition
 from fedlap.replication.service import Leadership
 from fedlap.runtime.signals import ChangeSignal
 
+# A smaller blob is replicated in about the time of the round trip that its prefetch would add.
+_MIN_PREFETCH_BYTES = 4 * 2**20
+
 logger = logging.getLogger(__name__)
 
 
+class _Update(NamedTuple):
+    transition: Callable[[ServiceState], ServiceState]
+    actor: Actor
+    context: contextvars.Context
+    outcome: asyncio.Future[None]
+
+
 class StateStore:
-    """Serialises transitions. `state` only ever holds what is durable on a majority."""
+    """Serialises transitions. `state` only ever holds what is durable on a majority.
+
+    The transitions that arrive during a write share the next one, so none waits longer for more jobs.
+    """
 
     def __init__(self, leadership: Leadership, blobs: LocalBlobs, state: ServiceState) -> None:
         """`state` is the decoded `leadership.payload`."""
         self._leadership = leadership
         self._blobs = blobs
-        self._lock = asyncio.Lock()
+        self._updates: list[_Update] = []
+        self._writer: asyncio.Task[None] | None = None
         self.epoch = leadership.epoch
         self.lineage_id = leadership.lineage.id
         self.state = state
@@ -37,9 +54,6 @@ class StateStore:
     def position(self) -> RecordPosition:
         return RecordPosition(self.epoch, self._sequence, self.state.cluster_id, self.lineage_id)
 
-    def set_leader_timeout(self, timeout_seconds: float) -> None:
-        self._leadership.timeout_seconds = timeout_seconds
-
     async def confirm_state(self) -> None:
         """Raise LeadershipLostError unless a majority confirms that no later leader has changed the state."""
         await self._leadership.confirm()
@@ -48,36 +62,81 @@ class StateStore:
         """Replicate large blobs ahead of their transition, which would delay every other one."""
         await self._leadership.prefetch_blobs(digests)
 
+    async def prefetch_round_blobs(self, digests: Collection[str]) -> None:
+        """Prefetch the large blobs of a round's transition, if another job could wait for it."""
+        if len(self.state.list_running_ids()) > 1:
+            get_path = self._blobs.store.get_path
+            large_digests = await asyncio.to_thread(
+                lambda: [item for item in digests if get_path(item).stat().st_size >= _MIN_PREFETCH_BYTES]
+            )
+            if large_digests:
+                await self.prefetch_blobs(large_digests)
+
     async def update_state(
         self, transition: Callable[[ServiceState], ServiceState], actor: Actor = SERVICE_ACTOR
     ) -> None:
-        # A cancelled caller must not leave `state` behind a record that the replicas accepted.
-        task = asyncio.create_task(self._apply_transition(transition, actor))
+        outcome = asyncio.get_running_loop().create_future()
         # Without a caller, a failure is the end of the epoch, which the leadership logs.
-        task.add_done_callback(lambda _: task.cancelled() or task.exception())
-        await asyncio.shield(task)
+        outcome.add_done_callback(lambda _: outcome.exception())
+        self._updates.append(_Update(transition, actor, contextvars.copy_context(), outcome))
+        self._start_writer()
+        # A cancelled caller must not leave `state` behind a record that the replicas accepted.
+        await asyncio.shield(outcome)
 
     async def update_job(
         self, job_id: str, transition: Callable[[JobRecord], JobRecord], actor: Actor = SERVICE_ACTOR
     ) -> None:
         await self.update_state(lambda state: state.replace_job(transition(state.get_job(job_id))), actor)
 
-    async def _apply_transition(
-        self, transition: Callable[[ServiceState], ServiceState], actor: Actor
-    ) -> None:
-        async with self._lock:
-            state = replace(transition(self.state), unlogged_entry_count=0)
-            if state == self.state:
-                return
-            state = record_changes(self.state, state, actor, time.time())
-            encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)
-            await asyncio.gather(*map(self._blobs.write_blob, encoded.new_indexes))
-            await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
-            for entry in state.audit_log[len(self.state.audit_log) - self.state.unlogged_entry_count :]:
-                logger.info("audit", extra=msgspec.to_builtins(entry))
-            old_job, job = self.state.get_current_job(), state.get_current_job()
-            if old_job and job and job.latest_version > old_job.latest_version:
-                self._leadership.record_progress()
-            self.state = state
-            self._sequence += 1
-            self.changed.notify()
+    async def update_running_job(self, job_id: str, transition: Callable[[JobRecord], JobRecord]) -> None:
+        """Change nothing if the job has stopped or expired meanwhile."""
+
+        def apply_transition(state: ServiceState) -> ServiceState:
+            is_running = job_id in state.list_running_ids()
+            return state.replace_job(transition(state.get_job(job_id))) if is_running else state
+
+        await self.update_state(apply_transition)
+
+    def _start_writer(self) -> None:
+        if self._updates and self._writer is None:
+            updates, self._updates = self._updates, []
+            # The steps of the write are those of the first version that it commits.
+            context = min(
+                (item.context for item in updates), key=lambda item: item.get(current_round) is None
+            )
+            self._writer = asyncio.create_task(self._apply_updates(updates), context=context)
+
+    async def _apply_updates(self, updates: list[_Update]) -> None:
+        """A refusal is reported after the write too, because it may follow from an earlier transition."""
+        state, errors = self.state, dict[int, Exception]()
+        for index, update in enumerate(updates):
+            try:
+                new_state = replace(update.transition(state), unlogged_entry_count=0)
+                state = record_changes(state, new_state, update.actor, time.time())
+            except Exception as error:
+                errors[index] = error
+        try:
+            if state != self.state:
+                await self._write_state(state)
+        except Exception as error:
+            errors = dict.fromkeys(range(len(updates)), error)
+        for index, update in enumerate(updates):
+            if index in errors:
+                update.outcome.set_exception(errors[index])
+            else:
+                update.outcome.set_result(None)
+        self._writer = None
+        self._start_writer()
+
+    async def _write_state(self, state: ServiceState) -> None:
+        encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)
+        await asyncio.gather(*map(self._blobs.write_blob, encoded.new_indexes))
+        await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
+        for entry in state.audit_log[len(self.state.audit_log) - self.state.unlogged_entry_count :]:
+            logger.info("audit", extra=msgspec.to_builtins(entry))
+        versions = {job.job_id: job.latest_version for job in self.state.jobs if job.is_started}
+        if any(job.latest_version > versions[job.job_id] for job in state.jobs if job.job_id in versions):
+            self._leadership.record_progress()
+        self.state = state
+        self._sequence += 1
+        self.changed.notify()

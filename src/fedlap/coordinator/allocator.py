@@ -1,0 +1,254 @@
+"""Decides which job a client serves. Nothing here does I/O or reads a clock.
+
+Each job has a claim on one more client, whose rank falls as its cohort fills. An idle client is offered to
+the eligible jobs in the order of their claims. A job that idle clients do not fill takes the clients on which
+another job has a weaker claim. See journal/concurrent-jobs.md.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.eligibility import Condition, is_eligible
+
+# A job is starved if it has closed less than _MIN_GROWTH_SHARE of its deficit in this many periods.
+_WINDOW_PERIODS = 4
+_MIN_WINDOW_SECONDS = 10.0
+_MIN_GROWTH_SHARE = 0.25
+# Of the cohort. It covers dropouts, and as a hysteresis keeps clients from moving back and forth.
+_MARGIN_SHARE = 0.1
+
+_MINIMUM, _COHORT, _SURPLUS, _BLOCKED = range(4)
+_Rank = tuple[int, float, float]
+"""One of those classes, and two tie-breakers. The lowest rank is the strongest claim."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class JobDemand:
+    submitted_at: float
+    priority: float
+    eligibility: Mapping[str, Condition]
+    min_count: int
+    """With fewer clients no round closes."""
+    cohort_size: int
+    period_seconds: float
+    """0 until it is measured."""
+    absent_count: int = 0
+    is_blocked: bool = False
+    """More clients would not let the job commit."""
+
+
+class RunningJob(Protocol):
+    @property
+    def clients(self) -> Mapping[str, InvitedClient]:
+        """The invited clients."""
+
+    @property
+    def member_ids(self) -> Set[str]:
+        """The members of the open rounds, without the withdrawn ones. Some are no longer in `clients`."""
+
+    def get_demand(self) -> JobDemand: ...
+
+    def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
+        """Return the clients that are invited and await that answer."""
+
+    def withdraw_client(self, client_id: str) -> None:
+        """End the client's invitation and its open rounds."""
+
+
+@dataclass
+class _Claimant:
+    job_id: str
+    job: RunningJob
+    demand: JobDemand
+    window_start: float
+    window_count: int = 0
+    """`client_count` at `window_start`."""
+    is_infeasible: bool = False
+    """It could not reach min_count even with the clients that it may take."""
+    spare_times: dict[str, float] = field(default_factory=dict)
+    """The idle clients that it could have had in its last window, oldest first."""
+
+    @property
+    def client_count(self) -> int:
+        return max(len(self.job.clients) - self.demand.absent_count, 0)
+
+    @property
+    def supply_count(self) -> int:
+        return self.client_count + len(self.spare_times)
+
+    @property
+    def margin_count(self) -> int:
+        return int(_MARGIN_SHARE * self.demand.cohort_size)
+
+    @property
+    def window_seconds(self) -> float:
+        return max(_WINDOW_PERIODS * self.demand.period_seconds, _MIN_WINDOW_SECONDS)
+
+    def compute_rank(self, count: int) -> _Rank:
+        """Return the rank of the job's claim on its `count`-th client."""
+        demand = self.demand
+        # Jobs reach their minimum one after another, because equal shares could leave all below it.
+        if demand.is_blocked or (self.is_infeasible and self.client_count < demand.min_count):
+            return _BLOCKED, -demand.priority, demand.submitted_at
+        if count <= demand.min_count + self.margin_count:
+            return _MINIMUM, -demand.priority, demand.submitted_at
+        share = count / demand.cohort_size
+        return _COHORT if share <= 1 else _SURPLUS, share / demand.priority, demand.submitted_at
+
+    def has_client(self, client_id: str) -> bool:
+        return client_id in self.job.clients or client_id in self.job.member_ids
+
+    def can_use(self, check_in: CheckIn) -> bool:
+        return self.job_id not in check_in.declined_job_ids and is_eligible(
+            self.demand.eligibility, check_in.attributes
+        )
+
+    def offer_client(self, report: ClientReport) -> bool:
+        if report.check_in.job_id != self.job_id:
+            report = replace(report, check_in=report.check_in.for_other_job(self.job_id))
+        return bool(self.job.record_reports([report]))
+
+    def record_spare_client(self, client_id: str, now: float) -> None:
+        self.spare_times.pop(client_id, None)
+        self.spare_times[client_id] = now
+        if len(self.spare_times) > self.demand.cohort_size:
+            del self.spare_times[next(iter(self.spare_times))]
+
+
+class ClientAllocator:
+    """Every report reaches the running jobs through it, so no client is invited to two of them."""
+
+    def __init__(self) -> None:
+        self._claimants: dict[str, _Claimant] = {}
+
+    def add_job(self, job_id: str, job: RunningJob, now: float) -> None:
+        """During a pause, the members of the job's rounds may have joined other jobs."""
+        for client_id in sorted(filter(self._find_holder, job.member_ids)):
+            job.withdraw_client(client_id)
+        self._claimants[job_id] = _Claimant(job_id, job, job.get_demand(), now)
+
+    def remove_job(self, job_id: str) -> None:
+        self._claimants.pop(job_id, None)
+
+    def count_competing_clients(self, job_id: str) -> dict[str, int]:
+        """Return by other job how many of its clients are eligible for `job_id`."""
+        claimant = self._claimants.get(job_id)
+        counts = {
+            other.job_id: sum(claimant.can_use(client.report) for client in other.job.clients.values())
+            for other in self._claimants.values()
+            if claimant is not None and other is not claimant
+        }
+        return {key: count for key, count in counts.items() if count}
+
+    def route_reports(
+        self,
+        job_reports: Mapping[str, Sequence[ClientReport]],
+        first_contacts: Iterable[ClientReport],
+        now: float,
+    ) -> dict[str, tuple[str, ...]]:
+        """Return by job the clients that are invited and await that answer."""
+        invited_ids, idle_reports = defaultdict[str, list[str]](list), list[ClientReport]()
+        for job_id, reports in job_reports.items():
+            idle_reports += (report for report in reports if not report.is_invited)
+            if claimant := self._claimants.get(job_id):
+                invited_reports = (report for report in reports if report.is_invited)
+                invited_ids[job_id] += self._record_invited_reports(claimant, invited_reports)
+        for report in (*idle_reports, *first_contacts):
+            if claimant := self._allocate_client(report, now):
+                invited_ids[claimant.job_id].append(report.client_id)
+        return {job_id: tuple(client_ids) for job_id, client_ids in invited_ids.items() if client_ids}
+
+    def rebalance_clients(self, now: float) -> None:
+        """Read the demands, and move clients to the starved jobs."""
+        for claimant in self._claimants.values():
+            claimant.demand, min_time = claimant.job.get_demand(), now - claimant.window_seconds
+            if next(iter(claimant.spare_times.values()), math.inf) < min_time:
+                claimant.spare_times = {key: at for key, at in claimant.spare_times.items() if at >= min_time}
+        for claimant in self._sort_claimants(self._claimants.values()):
+            deficit_count = claimant.demand.cohort_size - claimant.client_count
+            if deficit_count > 0 and now < claimant.window_start + claimant.window_seconds:
+                continue
+            claimant.is_infeasible = False
+            growth_count = claimant.client_count - claimant.window_count
+            if deficit_count > 0 and growth_count < _MIN_GROWTH_SHARE * (deficit_count + growth_count):
+                self._take_clients(claimant)
+            claimant.window_start, claimant.window_count = now, claimant.client_count
+
+    def _record_invited_reports(self, claimant: _Claimant, reports: Iterable[ClientReport]) -> list[str]:
+        accepted = []
+        for report in reports:
+            client_id = report.client_id
+            if client_id not in claimant.job.clients:
+                holder = self._find_holder(client_id) or claimant
+                if holder is not claimant:
+                    # A new leader has only the cohorts, which can both name a client that has moved.
+                    if not report.is_inherited or client_id in holder.job.clients:
+                        continue
+                    holder.job.withdraw_client(client_id)
+            if is_eligible(claimant.demand.eligibility, report.check_in.attributes):
+                accepted.append(report)
+            else:
+                claimant.job.withdraw_client(client_id)
+        return claimant.job.record_reports(accepted)
+
+    def _allocate_client(self, report: ClientReport, now: float) -> _Claimant | None:
+        client_id, check_in = report.client_id, report.check_in
+        holder, described = self._find_holder(client_id), self._claimants.get(check_in.job_id or "")
+        claimants = self._sort_claimants(item for item in self._claimants.values() if item.can_use(check_in))
+        if described is not None and not check_in.is_available:
+            described.offer_client(report)  # The job counts its refusals.
+            claimants = [item for item in claimants if item is not described]
+        claimants.sort(key=lambda item: item is not holder)
+        chosen = next((item for item in claimants if item.offer_client(report)), None)
+        if chosen is not None and holder is not None and chosen is not holder:
+            holder.job.withdraw_client(client_id)
+        for claimant in claimants:
+            if chosen is not None:
+                claimant.spare_times.pop(client_id, None)
+            elif claimant.client_count >= claimant.demand.cohort_size:
+                claimant.record_spare_client(client_id, now)
+        return chosen
+
+    def _take_clients(self, receiver: _Claimant) -> None:
+        moves = self._plan_moves(receiver)
+        receiver.is_infeasible = receiver.client_count + len(moves) < receiver.demand.min_count
+        for donor, client in () if receiver.is_infeasible else moves:
+            if receiver.offer_client(ClientReport(client.client_id, client.report, token_id=client.token_id)):
+                donor.job.withdraw_client(client.client_id)
+
+    def _plan_moves(self, receiver: _Claimant) -> list[tuple[_Claimant, InvitedClient]]:
+        """Take from the weakest claim first, and a job's members last, because they lose their round."""
+        candidates, counts = {}, {}
+        for job_id, donor in self._claimants.items():
+            if donor is not receiver:
+                clients = [item for item in donor.job.clients.values() if receiver.can_use(item.report)]
+                candidates[job_id] = sorted(
+                    clients, key=lambda item: (not item.was_assigned, item.reported_at)
+                )
+                counts[job_id] = donor.supply_count - donor.margin_count
+        moves: list[tuple[_Claimant, InvitedClient]] = []
+        for count in range(receiver.client_count + 1, receiver.demand.cohort_size + 1):
+            ranks = [
+                (self._claimants[key].compute_rank(counts[key]), key) for key in counts if candidates[key]
+            ]
+            if not ranks or max(ranks)[0] <= receiver.compute_rank(count):
+                break
+            _, job_id = max(ranks)
+            counts[job_id] -= 1
+            moves.append((self._claimants[job_id], candidates[job_id].pop()))
+        return moves
+
+    def _find_holder(self, client_id: str) -> _Claimant | None:
+        return next((item for item in self._claimants.values() if item.has_client(client_id)), None)
+
+    @staticmethod
+    def _sort_claimants(claimants: Iterable[_Claimant]) -> list[_Claimant]:
+        return sorted(claimants, key=lambda item: item.compute_rank(item.supply_count + 1))
