@@ -122,7 +122,7 @@ async def test_replicas_keep_repair_and_release_a_history_and_a_successor_reads_
 
         await wait_until(
             lambda: all(
-                blobs._current_digests and not blobs._chain_lock.locked() for blobs in replicas.values()
+                blobs._chains and not blobs._chains[job.job_id].lock.locked() for blobs in replicas.values()
             )
         )
         await leadership.resign()

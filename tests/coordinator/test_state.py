@@ -15,6 +15,7 @@ from fedlap.coordinator.state.service_state import (
 )
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.log import BlobLog
 from tests.coordinator.jobs import create_change, create_job, create_summary
 
 
@@ -76,7 +77,8 @@ async def test_a_record_keeps_the_order_of_started_and_other_jobs():
         return next(data for data in encoded.new_indexes if compute_digest(data) == digest)
 
     phases = ["running", "finished", "queued", "paused", "running", "cancelled", "running"]
-    jobs = (create_job(f"job-{index}", phase=phase)[1] for index, phase in enumerate(phases))
+    logs = {"manifest_digests": BlobLog(), "permanent_blobs": BlobLog()}
+    jobs = (replace(create_job(f"job-{index}", phase=phase)[1], **logs) for index, phase in enumerate(phases))
     encoded = StateCodec(None).encode_state(state := ServiceState(jobs=tuple(jobs)), lambda digest: False)
     assert await StateCodec(read_blob).decode_state(encoded.payload) == state
 

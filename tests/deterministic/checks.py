@@ -20,6 +20,7 @@ from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as key_holder_api
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.node_messages import EXCHANGE_PATH
 from fedlap.protocol.seal_messages import FREEZE_PATH
 from fedlap.transport.access import protect_route
 from fedlap.transport.server import read_message
@@ -55,6 +56,8 @@ class Checker:
         self._mask_sums = {}
         self._outcomes = []
         self._draw_secrets = {}
+        self._invited_ids = defaultdict(dict)
+        """By (aggregator, epoch) and job."""
 
     def report(self, promise, message):
         self.violations.append((promise, f"at {asyncio.get_running_loop().time():.3f} s: {message}"))
@@ -104,7 +107,11 @@ class Checker:
                 self.positions.append(reply.position)
             case events.JobOpened():
                 previous_id, _ = self._client_versions.get(client_id, (event.job_id, -1))
-                if self._cluster.job_ids.index(event.job_id) < self._cluster.job_ids.index(previous_id):
+                job_ids, concurrent_ids = self._cluster.job_ids, self._cluster.concurrent_job_ids
+                if (
+                    job_ids.index(event.job_id) < job_ids.index(previous_id)
+                    and event.job_id not in concurrent_ids
+                ):
                     self.report("P3", f"{client_id} went back from job {previous_id} to {event.job_id}")
                 self._client_versions[client_id] = event.job_id, event.manifest_version
             case events.ManifestVerified(manifest=manifest):
@@ -155,7 +162,11 @@ class Checker:
         self.check_status(status, status.spec.rounds)
         if status.phase != "finished":
             self.report("progress", f"the job is {status.phase} after its last version")
-        for update, outcome in self._outcomes:
+        for update, outcome in (
+            item
+            for item in self._outcomes
+            if item[0].job_id == status.job_id or item[0].job_id not in self._cluster.concurrent_job_ids
+        ):
             contributions = self.get_contributors(update.round, update.job_id)["contributions"]
             if (outcome == "counted") != any(
                 item["digest"] == update.payload.digest for item in contributions
@@ -289,6 +300,8 @@ class Checker:
         if path == FREEZE_PATH:
             for update in json.loads(response.body)["contributions"]:
                 self.offered_updates[message.round][update["client_id"]] = update
+        elif path == EXCHANGE_PATH:
+            self._check_invitations(message)
         elif path == key_holder_api.RELEASE_PATH:
             self._check_release(message.round, json.loads(response.body))
         elif path == key_holder_api.RECORDED_RELEASE_PATH:
@@ -302,6 +315,16 @@ class Checker:
                 self._check_sum_sizes(message, body)
             if self._mask_sums.setdefault(message, body) != body:
                 self.report("P5", f"round {message.round.round} has two different sums of masks")
+
+    def _check_invitations(self, request):
+        invited_ids = self._invited_ids[get_current_host(), request.epoch]
+        for job_id in invited_ids.keys() - request.view.jobs.keys() if request.view else ():
+            del invited_ids[job_id]
+        for job_id, job in request.announcement.jobs.items() if request.announcement else ():
+            client_ids = set(job.unassigned_ids).union(*(item.client_ids for item in job.rounds))
+            invited_ids[job_id] = client_ids - set(job.uninvited_ids) if job.state == "running" else set()
+        if len(set().union(*invited_ids.values())) < sum(map(len, invited_ids.values())):
+            self.report("one job", f"a client is invited to two jobs: {invited_ids}")
 
     def _check_sum_sizes(self, request, body):
         """The masks of a stripe with too few updates must stay secret: its words hold only the noise."""

@@ -84,4 +84,5 @@ class ClientProgram:
         ):
             async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
                 options = {"privacy": profile.privacy, "observer": self.observe_event}
+                options["attributes"] = {"index": self.index}
                 await Client(self.name, profile.coordinator_urls, http, store, learner, **options).run()

@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from unittest import mock
 
+from msgspec.structs import replace
+
 from fedlap import failpoints
 from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.server import run_coordinator
@@ -55,6 +57,8 @@ class Settings:
     parameter_count: int = 8192
     coordinator_count: int = 3
     site_round_trip_seconds: float = 0.0
+    other_jobs: tuple[dict, ...] = ()
+    """The JobSpec fields of the jobs "other-0", "other-1", ..., which run beside JOB_ID."""
 
 
 DEFAULT_SETTINGS = Settings()
@@ -80,6 +84,8 @@ class Cluster:
         self.client_programs = {}
         self.snapshots = {}
         self.job_ids = []
+        self.concurrent_job_ids = set()
+        """The jobs between which a client may go back and forth."""
         self.log_lines = []
 
     def list_hosts(self, role):
@@ -125,7 +131,7 @@ class Cluster:
         self.operator_profile = create_access_profile(self.directory, "operator", "operator")
         self.operator = OperatorClient(self.operator_profile, retry_seconds=60)
 
-    async def start_job(self, job_id=JOB_ID):
+    async def start_job(self, job_id=JOB_ID, **spec_fields):
         settings = self.settings
         spec = JobSpec(
             rounds=settings.rounds,
@@ -139,8 +145,14 @@ class Cluster:
         directory = self.directory / "model"
         self.job_ids.append(job_id)
         await self.run_as_operator(
-            submit_tiny_job(self.operator, directory, spec, job_id, 2, settings.parameter_count)
+            submit_tiny_job(
+                self.operator, directory, replace(spec, **spec_fields), job_id, 2, settings.parameter_count
+            )
         )
+
+    async def start_concurrent_job(self, job_id, **spec_fields):
+        self.concurrent_job_ids |= {JOB_ID, job_id}
+        await self.start_job(job_id, **spec_fields)
 
     async def start_clients(self):
         for index in range(self.settings.client_count):
@@ -161,13 +173,15 @@ class Cluster:
     async def start(self):
         await self.start_servers()
         await self.start_job()
+        for index, spec_fields in enumerate(self.settings.other_jobs):
+            await self.start_concurrent_job(f"other-{index}", **spec_fields)
         await self.start_clients()
 
     def run_as_operator(self, coroutine):
         return self.network.hosts["operator"].process.start_task(coroutine)
 
-    async def get_status(self):
-        return await self.run_as_operator(self.operator.get_job(JOB_ID))
+    async def get_status(self, job_id=JOB_ID):
+        return await self.run_as_operator(self.operator.get_job(job_id))
 
     async def diagnose(self):
         """Return what `fedlap cluster status` reports."""
@@ -182,19 +196,20 @@ class Cluster:
             await asyncio.sleep(0.1)
         return bool(condition())
 
-    async def wait_for_version(self, version, timeout_seconds=300.0):
+    async def wait_for_version(self, version, timeout_seconds=300.0, job_id=JOB_ID):
         """Wait until a client has received `version`."""
         if not await self.wait_until(
-            lambda: self.checker.get_announced_version() >= version, timeout_seconds
+            lambda: self.checker.get_announced_version(job_id) >= version, timeout_seconds
         ):
-            self.checker.report("progress", f"version {version} was not announced within {timeout_seconds} s")
+            self.checker.report(
+                "progress", f"{job_id}@{version} was not announced within {timeout_seconds} s"
+            )
 
-    async def finish_job(self):
-        await self.wait_for_version(
-            self.settings.rounds, 60 + 4 * self.settings.rounds * self.settings.train_seconds
-        )
+    async def finish_job(self, job_id=JOB_ID):
+        rounds = self.settings.rounds
+        await self.wait_for_version(rounds, 60 + 4 * rounds * self.settings.train_seconds, job_id)
         if not self.checker.violations:
-            self.checker.check_final_status(await self.get_status())
+            self.checker.check_final_status(await self.get_status(job_id))
 
     async def kill_host(self, host):
         self.replicas.pop(host, None)

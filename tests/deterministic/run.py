@@ -8,6 +8,7 @@ from contextlib import nullcontext
 from dataclasses import replace
 
 from fedlap.codec.warm_up import compile_kernels
+from fedlap.protocol.eligibility import AttributeRange
 from tests.deterministic.cluster import PRODUCTION_SETTINGS, Settings, run_simulation
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.mutations import MUTATIONS
@@ -16,18 +17,20 @@ from tests.replication.simulation.mutations import apply_mutation
 from tests.support.hash_seed import restart_with_fixed_hash_seed
 
 FAULT_ROUNDS = 5
+OTHER_JOBS = ({"priority": 2}, {"clients_per_round": 2, "eligibility": {"index": AttributeRange(max=2)}})
 
 
 async def run_random_faults(cluster):
     await cluster.start()
     start_observers(cluster)
     await FaultInjector(cluster).inject_faults(FAULT_ROUNDS * cluster.settings.train_seconds)
-    await cluster.finish_job()
+    for job_id in cluster.job_ids:
+        await cluster.finish_job(job_id)
     if not await cluster.wait_until(lambda: not cluster.checker.list_incomplete_replicas(), 30.0):
         cluster.checker.report("P1", f"{cluster.checker.list_incomplete_replicas()} lack blobs of versions")
 
 
-def run_seed(seed, mutation_name=None, is_production=False):
+def run_seed(seed, mutation_name=None, is_production=False, has_other_jobs=False):
     """Return the finished Cluster. Odd seeds are masked, half of them on a part of each block."""
     with apply_mutation(MUTATIONS[mutation_name]) if mutation_name else nullcontext():
         settings = Settings(is_masked=seed % 2 == 1, rounds=FAULT_ROUNDS + 1)
@@ -35,6 +38,8 @@ def run_seed(seed, mutation_name=None, is_production=False):
             settings = replace(settings, upload_bits=8, client_count=5, clients_per_round=6)
         if is_production:
             settings = replace(PRODUCTION_SETTINGS, rounds=settings.rounds)
+        if has_other_jobs:
+            settings = replace(settings, other_jobs=OTHER_JOBS, client_count=7 + seed % 5)
         return run_simulation(run_random_faults, seed, settings)
 
 
@@ -52,11 +57,15 @@ def main():
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--mutation", choices=MUTATIONS)
     parser.add_argument("--production", action="store_true", help="130 clients under the default policy")
+    parser.add_argument("--other-jobs", action="store_true", help="three jobs compete for the clients")
     parser.add_argument("--verbose", action="store_true", help="print the hosts' log of passing seeds too")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     summarise_seed = functools.partial(
-        _summarise_seed, mutation_name=options.mutation, is_production=options.production
+        _summarise_seed,
+        mutation_name=options.mutation,
+        is_production=options.production,
+        has_other_jobs=options.other_jobs,
     )
     compile_kernels()
     event_counts, failed_count = Counter(), 0

@@ -1,0 +1,193 @@
+"""The allocator, above jobs that invite every offered client until their cohort is full."""
+
+import math
+import random
+from collections import Counter
+
+import pytest
+
+from fedlap.coordinator.allocator import ClientAllocator, JobDemand
+from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn, JobRefusal
+
+GERMAN = {"locale": "de-DE"}
+
+
+class GreedyJob:
+    def __init__(self, demand):
+        self.demand, self.clients, self.member_ids = demand, {}, set()
+        self.withdrawn_ids, self.reports = [], []
+
+    def get_demand(self):
+        return self.demand
+
+    def record_reports(self, reports):
+        self.reports += reports
+        for report in reports:
+            if report.check_in.is_available and len(self.clients) < self.demand.cohort_size:
+                self.clients[report.client_id] = InvitedClient(report.client_id, report.check_in, 0, 0, 0, 0)
+        return [report.client_id for report in reports if report.client_id in self.clients]
+
+    def withdraw_client(self, client_id):
+        self.clients.pop(client_id, None)
+        self.member_ids.discard(client_id)
+        self.withdrawn_ids.append(client_id)
+
+
+class Fleet:
+    def __init__(self, english_count=0, german_count=0):
+        locales = ["de-DE"] * german_count + ["en-US"] * english_count
+        self.check_ins = {
+            f"{locale}-{index}": CheckIn(attributes={"locale": locale})
+            for index, locale in enumerate(locales)
+        }
+        self.allocator, self.jobs, self.now = ClientAllocator(), {}, 0.0
+
+    def add_job(self, job_id, cohort_size, member_ids=(), **fields):
+        defaults = {"priority": 1, "eligibility": {}, "min_count": cohort_size // 2, "period_seconds": 2}
+        demand = JobDemand(submitted_at=len(self.jobs), cohort_size=cohort_size, **defaults | fields)
+        job = self.jobs[job_id] = GreedyJob(demand)
+        job.member_ids.update(member_ids)
+        self.allocator.add_job(job_id, job, self.now)
+        return job
+
+    def run_check_ins(self, seconds, release_share=0.0, check_ins_per_second=None):
+        """Return each job's client count. Every second, each job releases `release_share` of its clients."""
+        generator = random.Random(0)
+        for _ in range(seconds):
+            self.now += 1
+            for job in self.jobs.values():
+                job.clients = {
+                    key: item for key, item in job.clients.items() if generator.random() >= release_share
+                }
+            invited_counts = Counter(client_id for job in self.jobs.values() for client_id in job.clients)
+            assert set(invited_counts.values()) <= {1}
+            reports = [
+                ClientReport(*item) for item in self.check_ins.items() if item[0] not in invited_counts
+            ]
+            self.allocator.route_reports({}, reports[:check_ins_per_second], self.now)
+            self.allocator.rebalance_clients(self.now)
+        return [len(job.clients) for job in self.jobs.values()]
+
+    def count_withdrawals(self):
+        return sum(len(job.withdrawn_ids) for job in self.jobs.values())
+
+
+def test_sixteen_jobs_fill_their_cohorts_and_no_client_moves():
+    fleet = Fleet(400)
+    for index in range(16):
+        fleet.add_job(f"job-{index}", 20)
+    assert fleet.run_check_ins(40, 0.05) == [20] * 16
+    assert fleet.count_withdrawals() == 0
+
+
+@pytest.mark.parametrize("release_share", [0.0, 0.05])
+@pytest.mark.parametrize(("priority", "expected_count"), [(1, 60), (3, 90), (0.5, 40)])
+def test_priority_divides_scarce_clients(priority, expected_count, release_share):
+    fleet = Fleet(120)
+    fleet.add_job("first", 100, min_count=10)
+    fleet.run_check_ins(1)
+    fleet.add_job("second", 100, min_count=10, priority=priority)
+    # Only a released client moves within the hysteresis.
+    tolerance = 1 if release_share else 10
+    assert math.isclose(fleet.run_check_ins(120, release_share)[1], expected_count, abs_tol=tolerance)
+    withdrawal_count = fleet.count_withdrawals()
+    fleet.run_check_ins(60, release_share)
+    assert fleet.count_withdrawals() == withdrawal_count
+
+
+def test_a_low_priority_keeps_its_minimum_while_the_clients_suffice_for_both():
+    fleet = Fleet(130)
+    fleet.add_job("low", 100, priority=0.01)
+    fleet.add_job("high", 100, priority=100)
+    assert fleet.run_check_ins(60, 0.05) == [60, 70]
+
+
+@pytest.mark.parametrize(("priority", "expected_counts"), [(1, [4, 2]), (2, [2, 4])])
+def test_clients_that_suffice_for_one_job_are_not_split_evenly(priority, expected_counts):
+    fleet = Fleet(6)
+    fleet.add_job("first", 4, min_count=4)
+    fleet.run_check_ins(1, check_ins_per_second=3)
+    fleet.add_job("second", 4, min_count=4, priority=priority)
+    assert fleet.run_check_ins(60) == expected_counts
+
+
+@pytest.mark.parametrize("cohort_size", [2, 40])
+def test_a_job_with_few_eligible_clients_gets_them_from_one_that_can_use_any(cohort_size):
+    fleet = Fleet(cohort_size, cohort_size)
+    wide = fleet.add_job("wide", cohort_size, min_count=cohort_size, priority=100)
+    fleet.run_check_ins(1)
+    assert all(client_id.startswith("de-DE") for client_id in wide.clients)
+    narrow = fleet.add_job("narrow", cohort_size, min_count=cohort_size, eligibility=GERMAN)
+    fleet.check_ins |= {f"en-US-extra-{index}": CheckIn() for index in range(cohort_size // 10)}
+    assert fleet.run_check_ins(30) == [cohort_size, cohort_size]
+    assert all(client_id.startswith("de-DE") for client_id in narrow.clients)
+
+
+def test_a_job_that_idle_clients_are_filling_takes_none_from_another():
+    fleet = Fleet(300)
+    fleet.add_job("main", 100)
+    fleet.run_check_ins(1)
+    fleet.add_job("new", 100, priority=10)
+    assert fleet.run_check_ins(40, check_ins_per_second=3) == [100, 100]
+    assert fleet.count_withdrawals() == 0
+
+
+@pytest.mark.parametrize("fields", [{"is_blocked": True}, {"min_count": 50}], ids=["blocked", "too large"])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_job_that_cannot_commit_keeps_only_clients_that_no_other_needs(fields, is_first):
+    fleet = Fleet(30)
+    for job_id in ("stuck", "healthy") if is_first else ("healthy", "stuck"):
+        settings = {"cohort_size": 100, "priority": 100, "min_count": 5} | fields
+        fleet.add_job(job_id, **settings if job_id == "stuck" else {"cohort_size": 20})
+        fleet.run_check_ins(1)
+    fleet.run_check_ins(40)
+    for _ in range(30):
+        fleet.run_check_ins(1, 0.1)
+        assert len(fleet.jobs["healthy"].clients) == 20
+    assert not fleet.jobs["healthy"].withdrawn_ids
+
+
+def test_a_client_that_refuses_a_job_is_counted_there_and_offered_to_the_others():
+    fleet = Fleet()
+    refused, declined, other = (fleet.add_job(job_id, 2) for job_id in ("refused", "declined", "other"))
+    refusal = JobRefusal("load_error")
+    check_in = CheckIn("refused", is_available=False, refusal=refusal, declined_job_ids=("declined",))
+    assert fleet.allocator.route_reports({"refused": [ClientReport("a", check_in)]}, (), 0) == {
+        "other": ("a",)
+    }
+    refusals = [[item.check_in.refusal for item in job.reports] for job in (refused, declined, other)]
+    assert refusals == [[refusal], [], [None]]
+
+
+def test_a_member_of_an_open_round_returns_to_its_job():
+    fleet = Fleet()
+    fleet.add_job("urgent", 2, priority=100)
+    fleet.add_job("own", 2, member_ids="a")
+    assert fleet.allocator.route_reports({}, [ClientReport("a", CheckIn())], 0) == {"own": ("a",)}
+
+
+def test_a_resumed_job_gives_up_members_that_serve_another_and_ignores_their_late_reports():
+    fleet = Fleet(1)
+    fleet.add_job("other", 2)
+    fleet.run_check_ins(1)
+    resumed = fleet.add_job("resumed", 2, member_ids=["en-US-0", "idle"])
+    fleet.allocator.route_reports({"resumed": [ClientReport("en-US-0", CheckIn("resumed"), True)]}, (), 0)
+    assert (resumed.member_ids, resumed.clients) == ({"idle"}, {})
+
+
+def test_after_a_failover_the_former_leaders_invitation_decides_between_two_cohorts():
+    fleet = Fleet()
+    former, current = (fleet.add_job(job_id, 2, member_ids="a") for job_id in ("former", "current"))
+    report = ClientReport("a", CheckIn("current"), True, is_inherited=True)
+    assert fleet.allocator.route_reports({"current": [report]}, (), 0) == {"current": ("a",)}
+    assert (former.member_ids, set(current.clients)) == (set(), {"a"})
+
+
+def test_a_client_whose_attributes_change_loses_its_invitation():
+    fleet = Fleet(german_count=1)
+    job = fleet.add_job("job", 2, eligibility=GERMAN)
+    assert fleet.run_check_ins(1) == [1]
+    report = ClientReport("de-DE-0", CheckIn("job", attributes={"locale": "en-US"}), True)
+    assert fleet.allocator.route_reports({"job": [report]}, (), 0) == {} and not job.clients
