@@ -120,7 +120,6 @@ def test_a_job_with_few_eligible_clients_gets_them_from_one_that_can_use_any(coh
     fleet.run_check_ins(1)
     assert all(client_id.startswith("de-DE") for client_id in wide.clients)
     narrow = fleet.add_job("narrow", cohort_size, min_count=cohort_size, eligibility=GERMAN)
-    fleet.check_ins |= {f"en-US-extra-{index}": CheckIn() for index in range(cohort_size // 10)}
     assert fleet.run_check_ins(30) == [cohort_size, cohort_size]
     assert all(client_id.startswith("de-DE") for client_id in narrow.clients)
 

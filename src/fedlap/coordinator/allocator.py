@@ -25,7 +25,7 @@ _MIN_GROWTH_SHARE = 0.25
 # Of the cohort. It covers dropouts, and as a hysteresis keeps clients from moving back and forth.
 _MARGIN_SHARE = 0.1
 
-_MINIMUM, _COHORT, _SURPLUS, _BLOCKED = range(4)
+_MINIMUM, _MARGIN, _COHORT, _SURPLUS, _BLOCKED = range(5)
 _Rank = tuple[int, float, float]
 """One of those classes, and two tie-breakers. The lowest rank is the strongest claim."""
 
@@ -99,7 +99,7 @@ class _Claimant:
         if demand.is_blocked or (self.is_infeasible and self.client_count < demand.min_count):
             return _BLOCKED, -demand.priority, demand.submitted_at
         if count <= demand.min_count + self.margin_count:
-            return _MINIMUM, -demand.priority, demand.submitted_at
+            return _MINIMUM if count <= demand.min_count else _MARGIN, -demand.priority, demand.submitted_at
         share = count / demand.cohort_size
         return _COHORT if share <= 1 else _SURPLUS, share / demand.priority, demand.submitted_at
 
@@ -226,24 +226,28 @@ class ClientAllocator:
 
     def _plan_moves(self, receiver: _Claimant) -> list[tuple[_Claimant, InvitedClient]]:
         """Take from the weakest claim first, and a job's members last, because they lose their round."""
-        candidates, counts = {}, {}
-        for job_id, donor in self._claimants.items():
-            if donor is not receiver:
-                clients = [item for item in donor.job.clients.values() if receiver.can_use(item.report)]
-                candidates[job_id] = sorted(
-                    clients, key=lambda item: (not item.was_assigned, item.reported_at)
-                )
-                counts[job_id] = donor.supply_count - donor.margin_count
+        donors = {job_id: item for job_id, item in self._claimants.items() if item is not receiver}
+        candidates = {
+            job_id: sorted(
+                (client for client in donor.job.clients.values() if receiver.can_use(client.report)),
+                key=lambda client: (not client.was_assigned, client.reported_at),
+            )
+            for job_id, donor in donors.items()
+        }
+        counts = {job_id: donor.supply_count for job_id, donor in donors.items()}
         moves: list[tuple[_Claimant, InvitedClient]] = []
         for count in range(receiver.client_count + 1, receiver.demand.cohort_size + 1):
+            has_hysteresis = count > receiver.demand.min_count
             ranks = [
-                (self._claimants[key].compute_rank(counts[key]), key) for key in counts if candidates[key]
+                (donor.compute_rank(counts[job_id] - has_hysteresis * donor.margin_count), job_id)
+                for job_id, donor in donors.items()
+                if candidates[job_id]
             ]
             if not ranks or max(ranks)[0] <= receiver.compute_rank(count):
                 break
             _, job_id = max(ranks)
             counts[job_id] -= 1
-            moves.append((self._claimants[job_id], candidates[job_id].pop()))
+            moves.append((donors[job_id], candidates[job_id].pop()))
         return moves
 
     def _find_holder(self, client_id: str) -> _Claimant | None:

@@ -118,21 +118,23 @@ class KeyHolderLeader:
     async def _record_continuously(self) -> None:
         while True:
             await self._changed.wait_until(lambda: self._pending_checks)
-            reference = self._pending_checks[0].reference
-            checks = [check for check in self._pending_checks if check.reference == reference]
-            self._pending_checks = [check for check in self._pending_checks if check.reference != reference]
-            async with self._lock:
-                try:
-                    await self._record_checks(reference, checks)
-                except NotFoundError as error:  # A lost blob must not stop the other jobs.
-                    for check in checks:
-                        check.error = error
-            self._changed.notify()
-            job = self.store.state.find_job(reference.descriptor_digest)
-            batch_count = (
-                len(job.rounds[reference.round].batches) if job and reference.round in job.rounds else 0
-            )
+            references = dict.fromkeys(check.reference for check in self._pending_checks)
+            batch_count = max([await self._record_pending_checks(reference) for reference in references])
             await asyncio.sleep(min(_PAUSE_SECONDS_PER_BATCH * batch_count, _MAX_PAUSE_SECONDS))
+
+    async def _record_pending_checks(self, reference: api.RoundReference) -> int:
+        """Return the number of the round's batches."""
+        checks = [check for check in self._pending_checks if check.reference == reference]
+        self._pending_checks = [check for check in self._pending_checks if check.reference != reference]
+        async with self._lock:
+            try:
+                await self._record_checks(reference, checks)
+            except NotFoundError as error:  # A lost blob must not stop the other jobs.
+                for check in checks:
+                    check.error = error
+        self._changed.notify()
+        job = self.store.state.find_job(reference.descriptor_digest)
+        return len(job.rounds[reference.round].batches) if job and reference.round in job.rounds else 0
 
     async def _sum_continuously(self) -> None:
         while True:
@@ -251,7 +253,7 @@ class KeyHolderLeader:
             await self._leadership.confirm()
             raise ConflictError(f"round {request.round.round} is not open")
         self._leadership.timeout_seconds = min(
-            _TIMEOUT_SECONDS_PER_CLIENT * descriptor.spec.clients_per_round, _MAX_TIMEOUT_SECONDS
+            _TIMEOUT_SECONDS_PER_CLIENT * self._cache.count_clients_per_round(), _MAX_TIMEOUT_SECONDS
         )
         checker = self._get_checker(request.round, job, descriptor)
         if masks := list(filter(None, await self._map_in_turn(checker.prepare_check, request.hints))):

@@ -101,12 +101,13 @@ class MaskSegment:
 
 
 def create_segments(
-    job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes]
+    job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes], job_count: int = 1
 ) -> list[MaskSegment]:
+    """`job_count` jobs share the memory for cached sums."""
     count = count_summed_words(job.count_parameters(round_number), job.stripe_count)
     # A cached word is stored twice, in the masks' sum and in the noise.
     word_size_bytes = np.dtype(get_word_dtype(job.get_masking().ring_bits)).itemsize
-    cached_count = _MEMORY_SHARE_PER_ROUND * psutil.virtual_memory().total / (2 * word_size_bytes)
+    cached_count = _MEMORY_SHARE_PER_ROUND * psutil.virtual_memory().total / (2 * word_size_bytes * job_count)
     return [
         MaskSegment(
             job, round_number, draw_secrets, start, min(start + SEGMENT_SIZE, count), start < cached_count

@@ -61,6 +61,10 @@ class RoundCache:
             self._descriptors[digest] = decode_message(await self._read_blob(digest), JobDescriptor)
         return self._descriptors[digest]
 
+    def count_clients_per_round(self) -> int:
+        """Return the total of the unended jobs whose descriptor is loaded."""
+        return sum(descriptor.spec.clients_per_round for descriptor in self._descriptors.values())
+
     async def load_batch(self, digest: str) -> tuple[CheckedEnvelope, ...]:
         return decode_message(await self._read_blob(digest), tuple[CheckedEnvelope, ...])
 
@@ -135,5 +139,6 @@ class RoundCache:
             draw_secrets = job.get_draw_secrets(descriptor, round_number, self._term_secret)
             arguments = (descriptor, round_number, draw_secrets)
             check_segment = MaskSegment(*arguments, 0, FIRST_STATISTICS_SUM)
-            self._rounds[tag_key] = _RoundSums(draw_secrets, create_segments(*arguments), check_segment)
+            segments = create_segments(*arguments, job_count=len(self._descriptors))
+            self._rounds[tag_key] = _RoundSums(draw_secrets, segments, check_segment)
         return self._rounds[tag_key]
