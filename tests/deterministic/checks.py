@@ -196,13 +196,15 @@ class Checker:
         ]
 
     def _list_recorded_blobs(self, host):
-        """The simulated jobs are shorter than a log's tail, so the record names their blobs directly."""
-        try:
-            return set(
-                json.loads((self._cluster.get_data_directory(host) / "record.json").read_bytes())["blobs"]
-            )
-        except FileNotFoundError:
-            return set()
+        """Return the blobs that the record names, directly or through its index blobs."""
+        directory, blobs = self._cluster.get_data_directory(host), set()
+        paths = [directory / "record.json"]
+        while paths:
+            with contextlib.suppress(FileNotFoundError):
+                document = json.loads(paths.pop().read_bytes())
+                blobs.update(document.get("blobs", ()))
+                paths += (directory / "blobs" / digest for digest in document.get("indexes", ()))
+        return blobs
 
     def _check_contributors(self, job_id, version):
         contributors = self.get_contributors(version, job_id)

@@ -172,7 +172,6 @@ class AggregatorChannels:
             is_takeover=any(job_id not in session.job_numbers for job_id in job_ids),
             needs_fleet_snapshot=session.view is None,
             invited_ids=session.invited_ids,
-            idle_check_ins_per_second=max(sum(demand.values()), 1.0) if demand else _UNMEASURED_DEMAND,
             check_in_demand=demand,
             cursors=pool.get_cursors(address.node_id),
             merges=pool.assign_merges(
