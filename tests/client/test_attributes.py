@@ -80,7 +80,7 @@ def test_leader_gets_the_attributes_and_the_task_end_from_the_first_contact_on(m
         end_time = time.monotonic() + 585
         device = {"attributes": {"locale": "de-DE"}, "get_task_end_time": lambda: end_time}
         monkeypatch.setattr(
-            clients, "Client", lambda *args, **options: create_client(*args, **options, **device)
+            clients, "Client", lambda *args, **options: create_client(*args, **options | device)
         )
         await cluster.start()
         await cluster.wait_for_version(1)

@@ -54,8 +54,8 @@ async def test_a_copy_of_a_resume_does_not_undo_a_later_pause(tmp_path, is_pause
 
 async def test_a_copy_of_a_refused_command_is_refused(tmp_path):
     async with run_servers(tmp_path) as operator:
-        for job_id in ("first", "second"):
-            await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id)
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "second", after_job_id="first")
         copies = record_posts(operator)
         with pytest.raises(ConflictError, match="it is queued"):
             await operator.control_job("second", "pause")

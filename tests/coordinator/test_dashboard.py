@@ -105,11 +105,11 @@ async def test_the_selected_job_stays_while_other_jobs_come_and_go(tmp_path):
 async def test_a_diverged_job_is_never_shown_as_improving_and_names_the_queue_that_it_blocks(tmp_path):
     spec = JobSpec(rounds=100, clients_per_round=3, local_steps=4)
     async with run_servers(tmp_path) as operator:
-        for job_id in ("first", "second"):
-            await submit_tiny_job(operator, tmp_path / "model", spec, job_id)
+        await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await submit_tiny_job(operator, tmp_path / "model", spec, "second", after_job_id="first")
         async with run_clients(tmp_path, [DivergingTrainer(step_seconds=0.005) for _ in range(3)]):
             await wait_for_phase(operator, "first", "paused")
-        assert (await operator.get_job("second")).reason == "job first is paused"
+        assert (await operator.get_job("second")).reason == "it starts after job first, which is paused"
         profile = create_access_profile(tmp_path, "viewer", "alice")
         async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
             await sign_in(page, profile.token)

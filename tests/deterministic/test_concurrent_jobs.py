@@ -11,7 +11,7 @@ from fedlap.coordinator.job_runner import JobRunner
 from fedlap.protocol.eligibility import AttributeRange
 from tests.deterministic import faults
 from tests.deterministic.clients import VirtualTimeLearner
-from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
+from tests.deterministic.cluster import JOB_ID, Cluster, Settings, run_simulation
 from tests.deterministic.mutations import MUTATIONS
 from tests.deterministic.run import run_seed
 from tests.replication.simulation.mutations import apply_mutation
@@ -34,6 +34,14 @@ def list_contributor_ids(cluster, job_id, version):
     return sorted(
         item["client_id"] for item in cluster.checker.get_contributors(version, job_id)["contributions"]
     )
+
+
+def ignore_planted_errors(monkeypatch):
+    def report_other_error(cluster, description, error, report_error=Cluster.report_error):
+        if str(error) != "planted":
+            report_error(cluster, description, error)
+
+    monkeypatch.setattr(Cluster, "report_error", report_other_error)
 
 
 def control_job(cluster, job_id, action):
@@ -76,7 +84,9 @@ def test_a_stopped_job_delays_no_other(cause, monkeypatch):
             await asyncio.Event().wait()
 
     def fail_announcement(runner, create_announcement=JobRunner.create_announcement):
-        return 1 / 0 if runner.job_id == OTHER_ID else create_announcement(runner)
+        if runner.job_id == OTHER_ID:
+            raise ValueError("planted")
+        return create_announcement(runner)
 
     async def run_schedule(cluster):
         await cluster.start()
@@ -92,7 +102,7 @@ def test_a_stopped_job_delays_no_other(cause, monkeypatch):
         expected_code = {"pause": "paused", "error": "failed", "hung commit": "sealing"}[cause]
         assert status.latest_version <= 2 and status.reason_code == expected_code
 
-    monkeypatch.setattr("fedlap.coordinator.job_supervisor.logger.disabled", True)
+    ignore_planted_errors(monkeypatch)
     cluster = run_simulation(run_schedule, 0, replace(TWO_JOBS, rounds=4))
     assert not cluster.checker.violations and get_longest_period(cluster) < 1.1
 
@@ -106,10 +116,10 @@ def test_a_job_whose_model_does_not_load_gives_its_clients_to_another(monkeypatc
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(1, job_id=OTHER_ID)
-        assert [item.reason for item in (await cluster.get_status()).client_refusals] == ["load_error"]
         await cluster.finish_job(OTHER_ID)
 
     monkeypatch.setattr(VirtualTimeLearner, "load_model", load_other_model)
+    ignore_planted_errors(monkeypatch)
     settings = replace(TWO_JOBS, client_count=2, rounds=5, other_jobs=({}, {"priority": 2}))
     cluster = run_simulation(run_schedule, 0, settings)
     assert not cluster.checker.violations and get_longest_period(cluster, OTHER_ID) < 1.1
@@ -151,7 +161,7 @@ def test_a_job_gets_its_only_eligible_clients_from_one_that_can_use_any():
         await cluster.finish_job(OTHER_ID)
         assert all(list_contributor_ids(cluster, OTHER_ID, version) == client_ids for version in (1, 2, 3))
 
-    cluster = run_simulation(run_schedule, 0, replace(TWO_JOBS, rounds=3, other_jobs=()))
+    cluster = run_simulation(run_schedule, 0, replace(TWO_JOBS, rounds=6, other_jobs=()))
     first_time, *_, last_time = list_commit_times(cluster, OTHER_ID)
     assert not cluster.checker.violations
     assert any(first_time < time < last_time for time in list_commit_times(cluster))

@@ -98,9 +98,10 @@ async def submit_tiny_job(
     job_id: str = "tiny",
     block_count: int = 3,
     parameter_count: int = 5000,
+    after_job_id: str | None = None,
 ) -> ImportedModel:
     """Submit a job that TinyTrainer can train. Version 0 stays in `blob_directory`."""
     blobs = BlobStore(blob_directory, is_durable=False)
     model = create_tiny_model(blobs, block_count, parameter_count)
-    await operator.submit_job(JobSubmission(job_id, spec, model), blobs.get_path)
+    await operator.submit_job(JobSubmission(job_id, spec, model, after_job_id=after_job_id), blobs.get_path)
     return model
