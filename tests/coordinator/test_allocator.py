@@ -29,6 +29,9 @@ class GreedyJob:
                 self.clients[report.client_id] = InvitedClient(report.client_id, report.check_in, 0, 0, 0, 0)
         return [report.client_id for report in reports if report.client_id in self.clients]
 
+    def announce_change(self):
+        pass
+
     def withdraw_client(self, client_id):
         self.clients.pop(client_id, None)
         self.member_ids.discard(client_id)

@@ -56,7 +56,7 @@ class Checker:
         self._mask_sums = {}
         self._outcomes = []
         self._draw_secrets = {}
-        self._invited_ids = defaultdict(dict)
+        self._member_ids = defaultdict(dict)
         """By (aggregator, epoch) and job."""
 
     def report(self, promise, message):
@@ -319,14 +319,20 @@ class Checker:
                 self.report("P5", f"round {message.round.round} has two different sums of masks")
 
     def _check_invitations(self, request):
-        invited_ids = self._invited_ids[get_current_host(), request.epoch]
-        for job_id in invited_ids.keys() - request.view.jobs.keys() if request.view else ():
-            del invited_ids[job_id]
+        """An earlier entry may still list an unassigned client that has left. The later entry wins."""
+        member_ids, client_ids = self._member_ids[get_current_host(), request.epoch], []
+        for job_id in member_ids.keys() - request.view.jobs.keys() if request.view else ():
+            del member_ids[job_id]
         for job_id, job in request.announcement.jobs.items() if request.announcement else ():
-            client_ids = set(job.unassigned_ids).union(*(item.client_ids for item in job.rounds))
-            invited_ids[job_id] = client_ids - set(job.uninvited_ids) if job.state == "running" else set()
-        if len(set().union(*invited_ids.values())) < sum(map(len, invited_ids.values())):
-            self.report("one job", f"a client is invited to two jobs: {invited_ids}")
+            member_ids[job_id] = set()
+            if job.state == "running":
+                member_ids[job_id] = {key for item in job.rounds for key in item.client_ids} - {
+                    *job.uninvited_ids
+                }
+                client_ids += job.unassigned_ids
+        client_ids += itertools.chain(*member_ids.values())
+        if len(set(client_ids)) < len(client_ids):
+            self.report("one job", f"a client is invited to two jobs: {sorted(client_ids)}")
 
     def _check_sum_sizes(self, request, body):
         """The masks of a stripe with too few updates must stay secret: its words hold only the noise."""

@@ -62,6 +62,9 @@ class RunningJob(Protocol):
     def withdraw_client(self, client_id: str) -> None:
         """End the client's invitation and its open rounds."""
 
+    def announce_change(self) -> None:
+        """Tell the aggregators of invitations that answer no check-in."""
+
 
 @dataclass
 class _Claimant:
@@ -223,6 +226,7 @@ class ClientAllocator:
         for donor, client in () if receiver.is_infeasible else moves:
             if receiver.offer_client(ClientReport(client.client_id, client.report, token_id=client.token_id)):
                 donor.job.withdraw_client(client.client_id)
+                receiver.job.announce_change()
 
     def _plan_moves(self, receiver: _Claimant) -> list[tuple[_Claimant, InvitedClient]]:
         """Take from the weakest claim first, and a job's members last, because they lose their round."""

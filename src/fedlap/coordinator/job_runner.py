@@ -127,7 +127,7 @@ class JobRunner:
             self.scheduler.invitations.withdraw_client(client_id)
             self._uninvited_ids |= {client_id} & self.member_ids
             self.member_ids.discard(client_id)
-            self._announce_change()
+            self.announce_change()
 
     def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
         """Return the clients that are invited and await that answer."""
@@ -136,16 +136,16 @@ class JobRunner:
         if invitations.apply_revocations():
             # The readiness still lists the revoked clients, and the next cohort is selected from it.
             self.scheduler.refresh_plans(get_time(), is_forced=True)
-            self._announce_change()
+            self.announce_change()
         invited_ids = invitations.record_reports(reports, get_time())
         if returned_ids := self._uninvited_ids.intersection(invited_ids):
             self._uninvited_ids -= returned_ids
             self.member_ids |= returned_ids
-            self._announce_change()
+            self.announce_change()
         # A new leader's first announcement must have deadlines, or clients would plan without them.
         is_takeover = self.scheduler.plan is None and any(report.is_inherited for report in reports)
         if is_takeover and self.scheduler.refresh_plans(get_time(), is_forced=True):
-            self._announce_change()
+            self.announce_change()
         return invited_ids
 
     def create_announcement(self) -> AnnouncedJob:
@@ -198,9 +198,9 @@ class JobRunner:
         member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         self._uninvited_ids &= member_ids
         self.member_ids: set[str] = member_ids - self._uninvited_ids
-        self._announce_change()
+        self.announce_change()
 
-    def _announce_change(self) -> None:
+    def announce_change(self) -> None:
         self.change_count += 1
         self._pool.changed.notify()
 
@@ -214,7 +214,7 @@ class JobRunner:
             limits = {item.number: self._limit_stripes(item) for item in self.scheduler.open_rounds}
             if has_new_deadline or any(announced_limits.get(key) != limit for key, limit in limits.items()):
                 announced_limits = limits
-                self._announce_change()
+                self.announce_change()
             await asyncio.sleep(self.poll_seconds)
 
     def _report_progress(self) -> None:
@@ -255,7 +255,7 @@ class JobRunner:
                 case "seal" if await self._commit_round(scheduler.open_rounds[0]):
                     continue
                 case "announce":
-                    self._announce_change()
+                    self.announce_change()
                 case CohortChange() as change:
                     await self._record_cohorts(change)
             await asyncio.sleep(self.poll_seconds / 2)

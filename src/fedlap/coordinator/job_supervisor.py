@@ -191,6 +191,9 @@ class _ContainedJob:
             invited_ids = self._runner.record_reports(reports)
         return invited_ids
 
+    def announce_change(self) -> None:
+        self._runner.announce_change()
+
     def withdraw_client(self, client_id: str) -> None:
         with self._supervisor.contain_errors(self._runner.job_id):
             self._runner.withdraw_client(client_id)
