@@ -242,12 +242,11 @@ components:
       type: object
       properties:
         remaining_cost: {type: number, minimum: 0, maximum: 10000.0}
-        charged_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
-        last_charged_round: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
-        next_costs:
+        remaining_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        paid_rounds:
           type: array
-          items: {type: number, minimum: 0, maximum: 10000.0}
-          maxItems: 5
+          items: {type: integer, minimum: 0, maximum: 9007199254740992}
+          maxItems: 2
           default: []
       required: [remaining_cost]
     PaceReport:
@@ -731,6 +730,10 @@ components:
         covers_origin: {type: boolean, default: true}
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
         statistics_share: {type: number, minimum: 0.001, maximum: 0.5, default: 0.5}
+        budget_per_round: {type: number, minimum: 1.0e-12, maximum: 10000.0, default: 1.0}
+        spending_exponent: {type: number, minimum: 1, maximum: 100, default: 1.0}
+        mean_norm: {type: number, minimum: 0.001, maximum: 1, default: 1.0}
+        mean_rounds: {type: number, minimum: 1, maximum: 10000.0, default: 1.0}
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
       required: [epsilon]

@@ -6,12 +6,8 @@ import random
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
-from fedlap.aggregation.accounting import (
-    add_round,
-    compute_max_cost,
-    compute_round_cost,
-    create_budget_report,
-)
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.client.compute.schedule import Schedule
 from fedlap.client.state.pacing import Pacer, StepProgress
 from fedlap.client.trainer import StepTimes
@@ -43,7 +39,7 @@ class Client:
         self._is_loaded = self._is_training = self.is_stopped = self._knows_job = self.is_invited = False
         self._pacer: Pacer | None = None
         guarantee = service.descriptor.guarantee
-        self.remaining_cost, self.charged_rounds = guarantee and compute_max_cost(guarantee.epsilon), ()
+        self.allowance = guarantee and Allowance(service.descriptor, compute_max_cost(guarantee.epsilon))
         # Its own generator gives every variant of the scheduler the same windows.
         self._window_random = random.Random(f"{service.scenario.seed}/{self.client_id}")
         self._window = service.availability.draw_first_window(0.0, self._window_random)
@@ -65,8 +61,7 @@ class Client:
             loading_bytes=missing_bytes,
             is_available=self._is_online,
             contributed_rounds=self.contributed_rounds,
-            budget=job.guarantee
-            and create_budget_report(job, self.charged_rounds, self.remaining_cost, self._version),
+            budget=self.allowance and self.allowance.create_report(),
             pace=self._pacer.pace,
             upload_bytes_per_second=self._pacer.upload_rate.bytes_per_second,
             download_bytes_per_second=self._pacer.download_rate.bytes_per_second,
@@ -165,7 +160,7 @@ class Client:
                 continue
             if not pacer.can_fit_step(terms.block, self._get_deadline(terms) - now):
                 continue
-            if service.descriptor.guarantee and self._compute_cost(number) > self.remaining_cost:
+            if self.allowance and not self.allowance.can_afford([number]):
                 continue
             is_latest = service.descriptor.get_base_version(number) == self._version
             if now < (self._usable_at if is_latest else self._base_usable_at):
@@ -229,9 +224,8 @@ class Client:
                 self.send_report()
             return
         self._is_training = False
-        if self._service.descriptor.guarantee:
-            self.remaining_cost -= self._compute_cost(number)
-            self.charged_rounds = add_round(self.charged_rounds, number)
+        if self.allowance:
+            self.allowance, _ = self.allowance.charge_round(number)
         pacer.record_round_end(number, progress._replace(should_continue=False), self._clock.now)
         self._service.figures.trained_steps += step_count
         grace_seconds = self._times.grace_seconds if self._times else 0.0
@@ -243,9 +237,6 @@ class Client:
             size_bytes = self._service.get_update_size(terms.block, width)
             self.start_upload(number, step_count, size_bytes, self._delay_seconds)
         self._start_round(session)
-
-    def _compute_cost(self, number: int) -> float:
-        return compute_round_cost(self._service.descriptor, self.charged_rounds, number)
 
     def start_upload(self, number: int, step_count: int, size_bytes: int, delay_seconds: float = 0.0) -> None:
         service = self._service

@@ -5,10 +5,12 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 from benchmarks.promise_check.events import CommandEnded, Event, StateCollected
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.protocol.privacy import DEFAULT_EPSILON, PRIVACY_DELTA
 from fedlap.simulation.audit.budget import compute_delta, compute_squared_sensitivity
 from fedlap.simulation.audit.durability import find_majority_times
 from fedlap.simulation.audit.ledger import Ledger
+from fedlap.simulation.audit.masking import get_norm_share
 from fedlap.simulation.history import UploadAnswered
 from fedlap.simulation.history_files import History
 
@@ -89,21 +91,30 @@ class RefusalChecker:
 
     def _is_budget_spent(self, ledger: Ledger, answer: UploadAnswered) -> bool:
         """The key holders can have charged each round of an earlier update that they did not refuse."""
-        cost = 0.0
+        cost, round_count = 0.0, 0
         for job_id, other in self._list_account_jobs(ledger).items():
             statuses = defaultdict(set)
             for item in self._histories[job_id].get_records(UploadAnswered):
                 if item.client_id == answer.client_id:
                     statuses[item.round].add(item.status)
-            rounds = {
-                update.round
+            updates = [
+                (update.round, get_norm_share(update))
                 for update in other.updates.values()
                 if update.client_id == answer.client_id
                 and update.time < answer.time
-                and ("over_budget" not in statuses[update.round] or "counted" in statuses[update.round])
-            } | ({answer.round} if other is ledger else set())
-            cost += compute_squared_sensitivity(other.job, rounds) if rounds else 0.0
-        return ledger.job.guarantee is not None and _exceeds_budget(cost, ledger.job.guarantee.epsilon)
+                and (
+                    "over_budget" not in statuses[update.round]
+                    or "counted" in statuses[update.round]
+                    or (other is ledger and update.round == answer.round)
+                )
+            ]
+            norms = dict(sorted(updates))
+            cost += compute_squared_sensitivity(other.job, norms) if norms else 0.0
+            round_count += len(norms) * (other is ledger)
+        guarantee = ledger.job.guarantee
+        return guarantee is not None and _exceeds_budget(
+            max(cost, round_count * guarantee.budget_per_round), guarantee.epsilon
+        )
 
     def _is_account_spent(self, command: CommandEnded) -> bool:
         """Charge one client for every round that the account's jobs have opened or can still open."""
@@ -116,5 +127,7 @@ class RefusalChecker:
                 round_count = ledger.job.spec.rounds
                 if cancellation and cancellation.status == 200 and cancellation.time < command.start_time:
                     round_count = min(cancellation.version + _MAX_OPEN_ROUNDS, round_count)
-                cost += compute_squared_sensitivity(ledger.job, range(1, round_count + 1))
+                norms = dict.fromkeys(range(1, round_count + 1), 1.0)
+                max_cost = compute_max_cost(ledger.job.guarantee.epsilon)
+                cost += min(compute_squared_sensitivity(ledger.job, norms), max_cost)
         return _exceeds_budget(cost / _MIN_SPENT_SHARE, DEFAULT_EPSILON)

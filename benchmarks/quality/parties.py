@@ -84,12 +84,13 @@ class Parties:
     def __init__(self, job):
         self.job, self.scheme = job, create_scheme(job, _DIGEST)
 
-    def encode_update(self, round_number, delta, generator):
+    def encode_update(self, round_number, delta, generator, norm_factor=2**16):
         metadata = UpdateMetadata(
             terms=UpdateTerms(round=round_number, base_digest=_DIGEST),
             width=self.scheme.widths[0],
             step_count=self.job.spec.local_steps,
             weight=self.job.max_update_weight,
+            norm_factor=norm_factor,
         )
         encoder = self.scheme.create_encoder(metadata, generator.bytes(32))
         return encoder.encode_update(np.asarray(delta, np.float32))

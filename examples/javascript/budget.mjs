@@ -1,9 +1,11 @@
 // The privacy budget and its durable ledger (docs/formats.md, "Budget").
 
+import { FULL_NORM_FACTOR } from "./masked.mjs";
 import { readRecord, writeRecord } from "./record.mjs";
 
 const DELTA = 1e-6;
-const REPORTED_ROUND_COUNT = 5;
+const REPORTED_ROUND_COUNT = 2;
+const COST_MARGIN = 1e-7;
 const INTEGRATION_POINTS = 1000;
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
@@ -29,14 +31,6 @@ export function computeMaxCost(epsilon) {
   return lower;
 }
 
-/** Return what an update for `round` adds to the cost of the rounds `chargedRounds`. */
-export function computeRoundCost({ layout, masking }, chargedRounds, round) {
-  if (chargedRounds.includes(round)) return 0;
-  const passes = chargedRounds.map((other) => Math.abs(other - round) / layout.blocks.length);
-  const overlaps = passes.filter(Number.isInteger).map((count) => (masking.guarantee.noise_correlation ?? 0) ** count);
-  return (1 + 2 * sumValues(overlaps)) / masking.noise_multiplier ** 2;
-}
-
 /** The budget of one job with a guarantee. The file at `ledgerPath` covers all jobs; a damaged one throws. */
 export class Budget {
   #ledgerPath;
@@ -44,14 +38,19 @@ export class Budget {
   #charges;
   #descriptor;
   #remainingCost;
+  #statisticsCost;
+  #valueCost;
   /** The key holders have counted more than the ledger, which a reinstallation may have deleted. */
   isRefused = false;
 
   /** An account is a job id, so it belongs to one cluster. A cost without a cluster_id counts in all of them. */
   constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon, clusterId) {
-    const { epsilon, account = "" } = descriptor.masking.guarantee;
+    const { epsilon, account = "", statistics_share: share = 0.5 } = descriptor.masking.guarantee;
+    const fullCost = descriptor.masking.noise_multiplier ** -2;
+    [this.#statisticsCost, this.#valueCost] = [share * fullCost, (1 - share) * fullCost];
     [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, readRecord(ledgerPath).jobs ?? {}, descriptor];
-    this.#charges = this.#jobs[descriptorDigest] ??= { account, cost: 0, rounds: [] };
+    this.#charges = this.#jobs[descriptorDigest] ??= { account, cost: 0 };
+    this.#charges.round_costs ??= {};
     this.#charges.cluster_id = clusterId;
     const allJobs = Object.values(this.#jobs);
     const jobs = allJobs.filter((job) => !job.cluster_id || !clusterId || job.cluster_id === clusterId);
@@ -62,34 +61,60 @@ export class Budget {
   }
 
   get isExhausted() {
-    return this.isRefused || computeRoundCost(this.#descriptor, [], 1) > this.#remainingCost;
+    return this.isRefused || this.#countRemainingRounds() === 0;
   }
 
   canAfford(round) {
     if (this.isRefused) return false;
-    return computeRoundCost(this.#descriptor, this.#charges.rounds, round) <= Math.max(this.#remainingCost, 0);
+    if (round in this.#charges.round_costs) return true;
+    return this.#countRemainingRounds() > 0 && this.#listBlockCharges(round).every(([distance]) => distance > 0);
   }
 
-  /** Return once the charge is durable. */
+  /** Return the update's norm_factor, once the charge is durable. canAfford must hold. */
   chargeRound(round) {
-    const cost = computeRoundCost(this.#descriptor, this.#charges.rounds, round);
-    this.#remainingCost -= cost;
-    this.#charges.cost += cost;
-    this.#charges.rounds = [...new Set([...this.#charges.rounds, round])].sort((first, second) => first - second);
+    const { round_costs: roundCosts } = this.#charges;
+    const { noise_correlation: correlation = 0, spending_exponent: exponent = 1 } = this.#descriptor.masking.guarantee;
+    const getSquare = (cost) => Math.max(cost - this.#statisticsCost, 0) / this.#valueCost;
+    const squares = this.#listBlockCharges(round).map(([distance, cost]) => correlation ** (2 * distance) * getSquare(cost));
+    const overlap = Math.sqrt(sumValues(squares));
+    const computeNormFactor = (cost) =>
+      FULL_NORM_FACTOR * Math.min(Math.max(Math.sqrt(overlap ** 2 + getSquare(cost)) - overlap, 0), 1);
+    if (round in roundCosts) return Math.round(computeNormFactor(roundCosts[round]));
+
+    const [clientCount, jobCount] = [this.#countRemainingRounds(), Math.max(this.#descriptor.spec.rounds - round + 1, 1)];
+    const valueBudget = this.#remainingCost * (1 - COST_MARGIN) - Math.min(clientCount, jobCount) * this.#statisticsCost;
+    const share = Math.max(1 - (1 - 1 / clientCount) ** exponent, 1 / jobCount);
+    const normFactor = Math.floor(computeNormFactor(this.#statisticsCost + share * valueBudget));
+    const norm = normFactor / FULL_NORM_FACTOR;
+    roundCosts[round] = this.#statisticsCost + this.#valueCost * norm * (norm + 2 * overlap);
+    this.#remainingCost -= roundCosts[round];
+    this.#charges.cost += roundCosts[round];
     writeRecord(this.#ledgerPath, { jobs: this.#jobs });
+    return normFactor;
   }
 
   /** Return the `budget` of a check-in. */
-  createReport(manifestVersion) {
+  createReport() {
     if (this.isRefused) return { remaining_cost: 0 };
-    const { rounds } = this.#charges;
     return {
       remaining_cost: Math.max(this.#remainingCost, 0),
-      charged_count: rounds.length,
-      last_charged_round: rounds.at(-1) ?? 0,
-      next_costs: Array.from({ length: REPORTED_ROUND_COUNT }, (_, index) =>
-        computeRoundCost(this.#descriptor, rounds, manifestVersion + 1 + index),
-      ),
+      remaining_rounds: this.#countRemainingRounds(),
+      paid_rounds: Object.keys(this.#charges.round_costs).map(Number).slice(-REPORTED_ROUND_COUNT), // Integer keys ascend.
     };
+  }
+
+  #countRemainingRounds() {
+    const [{ spec, masking }, costs] = [this.#descriptor, Object.values(this.#charges.round_costs)];
+    const budget = this.#remainingCost + sumValues(costs);
+    const roundCount = Math.min(budget / (masking.guarantee.budget_per_round ?? 1), spec.rounds);
+    const count = Math.floor(Math.min(roundCount - costs.length, this.#remainingCost / this.#statisticsCost));
+    return count > 0 ? count : 0;
+  }
+
+  /** Return [passes before `round`, cost] for the other charged rounds of its block. */
+  #listBlockCharges(round) {
+    return Object.entries(this.#charges.round_costs)
+      .map(([other, cost]) => [(round - other) / this.#descriptor.layout.blocks.length, cost])
+      .filter(([distance]) => distance !== 0 && Number.isInteger(distance));
   }
 }

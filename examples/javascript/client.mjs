@@ -168,7 +168,7 @@ export class Client extends EventEmitter {
 
   #createCheckIn() {
     const [job, reply] = [this.#job, this.#reply];
-    const budget = job?.budget?.createReport(job.chain.latestVersion);
+    const budget = job?.budget?.createReport();
     // The last update is delivered first. Without another round, the client may see the job's end.
     const openRounds = (reply.assignments ?? []).filter((item) => !job?.trainedRounds.has(item.round));
     const isDue = !reply.job || (openRounds.length && !openRounds.some((item) => job?.budget?.canAfford(item.round)));
@@ -284,7 +284,7 @@ export class Client extends EventEmitter {
       delta.fill(0);
       trainLoss = Infinity;
     }
-    job.budget?.chargeRound(assignment.round);
+    const normFactor = job.budget?.chargeRound(assignment.round);
     const { masking } = descriptor;
     const statistics = { trainLoss, shares: Array(3).fill(stepCount / maxStepCount) };
     const header = { stepCount, baseDigest: assignment.base_digest, round: assignment.round, statistics };
@@ -293,7 +293,7 @@ export class Client extends EventEmitter {
       const timeShare = Math.max(Math.round((16 * stepCount) / maxStepCount), 1);
       const latest = this.#reply.assignments?.find((item) => item.round === assignment.round) ?? assignment;
       const stripeCount = Math.min(Math.max(latest.max_stripes ?? Infinity, masking.min_stripes), masking.max_stripes);
-      Object.assign(header, { stripeCount, timeShare });
+      Object.assign(header, { stripeCount, timeShare, normFactor });
       payload = encodeMaskedUpdate(delta, header, job.chain, this.#privacy.credential);
     } else {
       header.bits = uploadBits === "auto" ? 4 : uploadBits;

@@ -9,7 +9,7 @@ import { computeSetIndex, encodeStatistics, FIELD_COUNT, SET_COUNT, SET_WORD_COU
 import { arrangeForUpload, listTrainedIndices } from "./stripes.mjs";
 
 const HEADER_BYTES = 88;
-const FULL_NORM_FACTOR = 65536;
+export const FULL_NORM_FACTOR = 65536;
 const CHECK_WORDS = 14;
 const SALT_WORDS = 8;
 const SUM_DEVIATION = Math.sqrt((1024 * 2) / 3);
@@ -62,12 +62,13 @@ function passesEverySelection(sums, masking) {
   return computeWorstRms(sums).every((rms, index) => rms <= limits[index]);
 }
 
-function encodeHeader({ ringBits, stripeCount, parameterCount, timeShare, round, baseDigest }, commitment = "") {
+function encodeHeader(fields, commitment = "") {
+  const { ringBits, stripeCount, parameterCount, timeShare, round, baseDigest, normFactor = FULL_NORM_FACTOR } = fields;
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
   header.set([5, ringBits], 4);
   header.writeUInt16LE(stripeCount, 6);
-  [parameterCount, timeShare, round, FULL_NORM_FACTOR].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
+  [parameterCount, timeShare, round, normFactor].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
   header.write(baseDigest, 24, "hex");
   header.write(commitment, 56, "hex");
   return header;
@@ -117,8 +118,9 @@ export function encodeWords(fields, { blinding, setIndex, salt, statistics, leve
 export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, descriptorDigest }, credential) {
   fields = { ...fields, ringBits: masking.ring_bits, parameterCount: delta.length };
   const maskSeed = randomBytes(16);
-  const maxNorm = masking.clip_level * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
-  const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, masking);
+  const clipLevel = masking.clip_level * ((fields.normFactor ?? FULL_NORM_FACTOR) / FULL_NORM_FACTOR);
+  const maxNorm = clipLevel * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
+  const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, { ...masking, clip_level: clipLevel });
   const statistics = encodeStatistics(fields.statistics ?? {}, masking, drawUniforms(FIELD_COUNT));
   const setIndex = computeSetIndex(masking, descriptorDigest, credential);
   const salt = drawUniforms(SALT_WORDS).map((uniform) => Math.floor(uniform * 2 ** 32));

@@ -30,6 +30,8 @@ function hasValidParameters(masking) {
     typeof account === "string" &&
     isWithin(correlation, 0, 0.99) &&
     isWithin(share, 1e-3, 0.5) &&
+    isWithin(masking.guarantee?.budget_per_round ?? 1, 1e-12, 1e4) &&
+    isWithin(masking.guarantee?.spending_exponent ?? 1, 1, 100) &&
     [1, 3].includes(masking.evaluation_set_count ?? 1)
   );
 }

@@ -16,4 +16,6 @@ So is `budgets_pay_for_one_pass`, but only because a modelled client trains no o
 
 **Test.** The three `one pass` cases of `just_enough_clients_can_pay_for` in `tests/coordinator/test_fleet_model.py` fail without the fix.
 
+**Later.** With [a norm per update](../update-norms.md), a repeat costs no further round. The scaling is deleted, and the job of three passes that was expected to fail finishes.
+
 **Cost.** With scarce budgets, the finished jobs count 0.88 instead of 0.92 times `clients_per_round` a round. With the whole fleet they count 1.11 as before.

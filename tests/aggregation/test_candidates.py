@@ -114,12 +114,11 @@ def measure_accepted_share(job, level_count, update_count):
     return accepted_count / update_count
 
 
-@pytest.mark.parametrize("fleet_size", [99, 990])
-def test_update_at_the_limit_of_release_0_3_0_is_mostly_refused(fleet_size):
+@pytest.mark.parametrize(("fleet_size", "level_count"), [(99, 21.1), (990, 24.5)])
+def test_update_at_the_limit_of_release_0_3_0_is_mostly_refused(fleet_size, level_count):
     """That release accepted half of them. Five such clients of 99 ruin the job of harmful_updates.py."""
     job = create_private_job(clients_per_round=99, rounds=40, fleet_size=fleet_size)
-    old_limit = (2.88 * (1 + (3 * job.masking.noise_multiplier) ** 2)) ** 0.5
-    assert measure_accepted_share(job, old_limit, 200) < 0.3
+    assert measure_accepted_share(job, level_count * job.masking.guarantee.mean_norm, 200) < 0.3
 
 
 def test_words_that_differ_from_the_commitment_are_refused():
@@ -163,9 +162,11 @@ def test_update_without_its_tags_is_refused():
         validate_payload(job, payload[: MaskedHeader.parse(payload).tag_table_offset])
 
 
-@pytest.mark.parametrize("norm_factor", [0, 2**16 - 1, 2**16 + 1, 2**32 - 1])
-def test_only_the_full_norm_is_accepted(norm_factor):
-    job = create_private_job()
+@pytest.mark.parametrize(
+    ("has_noise", "norm_factor"), [(False, 0), (False, 2**16 - 1), (True, 2**16 + 1), (True, 2**32 - 1)]
+)
+def test_norm_factor_outside_its_range_is_refused(has_noise, norm_factor):
+    job = create_private_job() if has_noise else MaskedJob(DELTA.size)
     payload, _ = job.encode_update(DELTA)
     header = dataclasses.replace(MaskedHeader.parse(payload), norm_factor=norm_factor).encode()
     with pytest.raises(InvalidUpdateError, match=f"norm_factor is {norm_factor},"):

@@ -275,7 +275,8 @@ def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon, l
     payload, _ = job.encode_update(np.zeros(2**12, np.float32))
     header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key
     words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
-    words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :] = level_count * job.masking.clip_level
+    mean_level = job.masking.clip_level * (job.masking.guarantee.mean_norm if epsilon == 8 else 1)
+    words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :] = level_count * mean_level
     harmful = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
     assert sum(check_range(job, harmful) for _ in range(40)) < 4
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from prv_accountant import GaussianMechanism, PRVAccountant
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM, count_summed_words
 from fedlap.aggregation.noise import (
     compute_max_norm,
@@ -18,7 +18,8 @@ from fedlap.aggregation.noise import (
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
-from fedlap.protocol.privacy import PRIVACY_DELTA, PrivacyPolicy
+from fedlap.protocol.privacy import FULL_NORM_FACTOR, PRIVACY_DELTA, PrivacyPolicy
+from tests.support.masking import create_allowance
 
 BLOCK_COUNT, PARAMETER_COUNT = 3, 200_000
 
@@ -33,25 +34,46 @@ def create_job(rounds):
 
 
 def charge_rounds(job, round_numbers):
-    charged, cost = (), 0.0
+    """Return a client's cost, and its norm in each round of the job."""
+    allowance, norms = create_allowance(job), np.zeros(job.spec.rounds)
     for number in round_numbers:
-        cost += compute_round_cost(job, charged, number)
-        charged = add_round(charged, number)
-    return cost
+        if allowance.can_afford([number]):
+            allowance, norm_factor = allowance.charge_round(number)
+            norms[number - 1] = max(norms[number - 1], norm_factor / FULL_NORM_FACTOR)
+    return sum(allowance.round_costs.values()), norms
+
+
+def list_draw_costs(job, norms):
+    """Return the squared sensitivity of each independent draw: for the values, and for the statistics."""
+    inverse = np.zeros((job.spec.rounds, job.spec.rounds))
+    for number in range(1, job.spec.rounds + 1):
+        for other, weight in list_draw_weights(job, number).items():
+            inverse[number - 1, other - 1] = weight
+    strategy, share = np.linalg.inv(inverse), job.guarantee.statistics_share
+    assert strategy.min() > -1e-12, "the worst case must be that every update points the same way"
+    costs = np.concatenate(((1 - share) * np.square(strategy @ norms), share * (norms > 0)))
+    return costs[costs > 1e-12] / job.masking.noise_multiplier**2
 
 
 @pytest.mark.parametrize("rounds", [29, 30])
 def test_cost_is_the_sensitivity_of_the_inverse_of_the_draw_weights(rounds):
-    job, inverse = create_job(rounds), np.zeros((rounds, rounds))
-    for number in range(1, rounds + 1):
-        for other, weight in list_draw_weights(job, number).items():
-            inverse[number - 1, other - 1] = weight
-    strategy, generator = np.linalg.inv(inverse), np.random.default_rng(0)
-    assert strategy.min() > -1e-12, "the worst case must be that every update points the same way"
+    job, generator = create_job(rounds), np.random.default_rng(0)
     for size in range(1, 40):
         numbers = generator.integers(1, rounds + 1, size).tolist()  # In any order, with repetitions.
-        sensitivity = np.square(strategy @ np.isin(np.arange(1, rounds + 1), numbers)).sum()
-        assert charge_rounds(job, numbers) == pytest.approx(sensitivity / job.masking.noise_multiplier**2)
+        for order in (numbers, sorted(numbers)):
+            cost, norms = charge_rounds(job, order)
+            assert cost == pytest.approx(list_draw_costs(job, norms).sum()) and cost <= compute_max_cost(8.0)
+
+
+def test_norms_that_spend_the_whole_budget_have_the_epsilon_that_a_library_computes():
+    job = create_job(30)
+    _, norms = charge_rounds(job, [16, 17, 19, 20, 22, *range(24, 31)])
+    assert len(set(norms)) > 5
+    mechanisms = [GaussianMechanism(1 / math.sqrt(cost)) for cost in list_draw_costs(job, norms)]
+    counts = [1] * len(mechanisms)
+    accountant = PRVAccountant(mechanisms, eps_error=0.02, delta_error=1e-9, max_self_compositions=counts)
+    lower, _, upper = accountant.compute_epsilon(PRIVACY_DELTA, counts)
+    assert lower <= 8 <= upper < 8.05
 
 
 def test_drawn_noise_needs_no_more_than_the_charged_cost():
@@ -65,12 +87,13 @@ def test_drawn_noise_needs_no_more_than_the_charged_cost():
     statistics = [
         generate_noise(job, b"%d" % key, 4, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM) for key in range(200)
     ]
-    statistics_cost = 112 * (masking.max_level // 8) ** 2 / np.var(statistics)
+    statistics_cost = 172 * (masking.max_level // 8) ** 2 / np.var(statistics)
     square_norm = compute_max_norm(masking, PARAMETER_COUNT, masking.max_stripes) ** 2
     for passes in ([0], [9], [0, 9], [3, 4, 5], range(10)):
-        sent = np.isin(np.arange(10), passes)
-        measured = square_norm * sent @ precision @ sent + sent.sum() * statistics_cost
-        assert measured == pytest.approx(charge_rounds(job, [numbers[index] for index in passes]), rel=0.03)
+        cost, norms = charge_rounds(job, [numbers[index] for index in passes])
+        sent = norms[::BLOCK_COUNT]
+        measured = square_norm * sent @ precision @ sent + np.count_nonzero(sent) * statistics_cost
+        assert measured == pytest.approx(cost, rel=0.03)
     variances = noise[:, FIRST_VALUE_SUM:].cumsum(axis=0).var(axis=1)
     expected = np.array(list_version_variances(job.guarantee.noise_correlation, 10))
     assert variances / variances[-1] == pytest.approx(expected / expected[-1], rel=0.03)

@@ -6,7 +6,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.available_budget import count_absent_clients
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
@@ -17,7 +17,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, create_descriptor, create_schedule
 from fedlap.protocol.key_holder_messages import CostQuantile, FleetCosts, PolicyReply, RecordedCosts
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
-from tests.support.masking import IDENTITY_KEYS, MaskedJob
+from tests.support.masking import IDENTITY_KEYS, MaskedJob, count_affordable_rounds
 
 COVERED_COSTS = FleetCosts(origin_entry_digests=())
 MAIN_JOB = {
@@ -28,16 +28,6 @@ MAIN_JOB = {
     "rounds": 300,
     "fleet_size": 20_000,
 }
-
-
-def count_affordable_rounds(job):
-    charged, cost = (), 0.0
-    for number in range(1, job.spec.rounds + 1):
-        cost += compute_round_cost(job, charged, number)
-        if cost > compute_max_cost(job.guarantee.epsilon):
-            return number - 1
-        charged = add_round(charged, number)
-    return job.spec.rounds
 
 
 @pytest.mark.parametrize(

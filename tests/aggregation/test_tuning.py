@@ -53,7 +53,7 @@ def test_the_expected_gain_is_near_the_measured_one(cohort_size, epsilon, measur
     ("settings", "expected_text"),
     [
         ({"clients_per_round": 5}, "expect the model to get worse"),
-        ({"clients_per_round": 35}, "may get worse"),
+        ({"clients_per_round": 27}, "may get worse"),
         ({"clients_per_round": 500}, "% of the learning without noise"),
         ({"clients_per_round": 500, "server_learning_rate": 5.0}, "expect the model to get worse"),
     ],

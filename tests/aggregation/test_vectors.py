@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.envelope import is_envelope_key_certified, open_envelope
 from fedlap.aggregation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS, compute_set_index, list_set_digests
 from fedlap.aggregation.keystream import generate_words
@@ -31,7 +31,7 @@ from fedlap.codec.stripes import get_trained_values
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
-from tests.support.masking import MaskedJob
+from tests.support.masking import MaskedJob, create_allowance
 
 VECTORS, PRIVACY = (
     json.loads((Path(__file__).parents[2] / "docs" / "vectors" / f"{name}.json").read_text())
@@ -119,9 +119,13 @@ def test_costs() -> None:
     job = msgspec.convert(PRIVACY["descriptor"], JobDescriptor)
     for vector in PRIVACY["max_costs"]:
         assert compute_max_cost(vector["epsilon"]) == pytest.approx(vector["cost"], rel=1e-9)
-    for vector in PRIVACY["round_costs"]:
-        charged = functools.reduce(add_round, vector["charged_rounds"], ())
-        assert compute_round_cost(job, charged, vector["round"]) == pytest.approx(vector["cost"], rel=1e-9)
-    count = PRIVACY["affordable_round_count"]
-    costs = [compute_round_cost(job, ((1, last),) if last else (), last + 1) for last in range(count + 1)]
-    assert sum(costs[:-1]) <= compute_max_cost(job.guarantee.epsilon) < sum(costs)
+    for vector in PRIVACY["charges"]:
+        allowance, norm_factors = create_allowance(job), []
+        for number in vector["rounds"]:
+            allowance, norm_factor = allowance.charge_round(number)
+            norm_factors.append(norm_factor)
+        assert norm_factors == vector["norm_factors"]
+        assert allowance.remaining_cost == pytest.approx(vector["remaining_cost"], abs=1e-9)
+        refused_rounds = [number for number in range(1, 13) if not allowance.can_afford([number])]
+        assert refused_rounds == vector["refused_rounds"]
+    assert create_allowance(job).count_remaining_rounds() == PRIVACY["affordable_round_count"]

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
 from fedlap.codec.floats import round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.master import create_first_master
@@ -73,12 +73,12 @@ def test_upload_order_equals_the_codecs(parameter_count, stripe_count):
 @pytest.mark.parametrize("rounds", [(1,), (1, 2), (1, 3, 4, 9), tuple(range(2, 30))])
 def test_accounting_equals_the_products(rounds):
     job = MaskedJob(policy=PrivacyPolicy(min_sum_size=2), block_count=3, rounds=30, fleet_size=400).descriptor
-    cost, charged = 0.0, ()
-    for number in rounds:
-        cost, charged = cost + compute_round_cost(job, charged, number), add_round(charged, number)
+    costs, norms = {}, {number: (number % 4 + 1) / 4 for number in rounds}
+    for number, norm in norms.items():
+        costs[number] = compute_round_cost(job, costs, number, round(2**16 * norm))
     document = msgspec.json.decode(encode_message(job), type=JobDocument)
     assert document.guarantee.noise_correlation > 0
-    assert budget.compute_squared_sensitivity(document, rounds) == pytest.approx(cost)
+    assert budget.compute_squared_sensitivity(document, norms) == pytest.approx(sum(costs.values()))
     assert budget.compute_delta(compute_max_cost(8.0), 8.0) == pytest.approx(1e-6)
 
 

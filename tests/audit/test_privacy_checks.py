@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedlap import failpoints
 from fedlap.aggregation import budget, masked, masked_encoder, noise, range_check
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.client.state import privacy
 from fedlap.client.state.job import JobState
 from fedlap.client.state.pacing import Pacer
@@ -175,10 +176,8 @@ async def test_wrong_noise(tmp_path, monkeypatch, name, replacement, expected_pa
 
 
 async def test_rounds_past_the_budget(tmp_path, monkeypatch):
-    compute_stay_cost = budget.compute_stay_cost
-    monkeypatch.setattr(budget, "compute_stay_cost", lambda *call: 0.99 * compute_stay_cost(*call))
-    monkeypatch.setattr(privacy, "compute_round_cost", lambda *_: 0.0)
-    monkeypatch.setattr(budgets, "is_affordable", lambda *_: True)
+    for module in (budget, privacy, budgets):
+        monkeypatch.setattr(module, "compute_max_cost", lambda *call: 1.01 * compute_max_cost(*call))
     assert "exceeds its budget" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]
 
 

@@ -85,7 +85,7 @@ def iterate_bit_flips(path: Path):
 
 async def test_every_flipped_bit_of_the_record_spends_the_budget_and_drops_the_position(tmp_path, caplog):
     caplog.set_level("CRITICAL")
-    ledger = PrivacyLedger(0.75, {"b" * 64: JobCharges("job", 0.25, ((1, 2),))})
+    ledger = PrivacyLedger(0.75, {"b" * 64: JobCharges("job", 0.25, {1: 0.125, 2: 0.125})})
     with DiskStore(tmp_path) as store:
         await store.save_record(ClientRecord(RecordPosition(1799, 4, "id"), ledger))
         for _ in iterate_bit_flips(tmp_path / "record.json"):

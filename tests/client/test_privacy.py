@@ -1,5 +1,6 @@
 """The client decides: its policy, its budget, and what it reports in a masked job."""
 
+import itertools
 import json
 import math
 from pathlib import Path
@@ -7,7 +8,6 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.client import DiskStore, events
@@ -24,6 +24,7 @@ ENROLMENT = Enrolment(
 )
 RESULT = {"step_count": 20, "weight": 20, "train_loss": 2.0, "is_finite": True, "work": WorkShares(1, 1, 1)}
 FULL_PROGRESS = StepProgress(20, 0.0, 1.0, 20.0)
+_TERMS = itertools.count(1)
 DEFAULT_ENROLMENT = msgspec.structs.replace(ENROLMENT, max_epsilon=None)
 
 
@@ -43,17 +44,28 @@ def offer_every_round(driver: Driver) -> list[int]:
     """Assign every round, and kill the client after each. Return the rounds whose update it sent."""
     rounds = []
     for version in range(40):
-        driver.start().announce(version, {version + 1: None}, position=(len(driver.history), 0))
+        driver.start().announce(version, {version + 1: None}, position=(next(_TERMS), 0))
         if driver.list_running(ops.TrainRound):
             rounds.append(driver.train_round())
             assert driver.list_running(ops.SendUpdate)
     return rounds
 
 
-def compute_cost(job, rounds: list[int]) -> float:
-    """The definition: a sum over all pairs of rounds of one of the two blocks."""
-    pairs = [abs(first - second) // 2 for first in rounds for second in rounds if (first - second) % 2 == 0]
-    return sum(job.guarantee.noise_correlation**passes for passes in pairs) / job.masking.noise_multiplier**2
+def compute_cost(driver: Driver) -> float:
+    """The definition, for the updates in the history: a sum over all pairs of rounds of one block."""
+    job = driver.chain.descriptor
+    norms = {
+        item.update.round: item.metadata.norm_factor / 2**16
+        for item in driver.list_actions(events.UpdateEncoded)
+    }
+    value_sum = sum(
+        norms[first] * norms[second] * job.guarantee.noise_correlation ** (abs(first - second) // 2)
+        for first in norms
+        for second in norms
+        if (first - second) % 2 == 0
+    )
+    share = job.guarantee.statistics_share
+    return ((1 - share) * value_sum + share * len(norms)) / job.masking.noise_multiplier**2
 
 
 @pytest.mark.parametrize(
@@ -107,7 +119,9 @@ def test_new_credential_and_identity_key_keep_the_running_round_and_the_spent_bu
     driver.feed(ops.EnrolmentLoaded(enrolment))
     assert driver.get_running(ops.TrainRound) is training
     driver.train_round()
-    assert driver.record.ledger.spent_cost == pytest.approx(2 * cost) and cost > 0
+    assert driver.record.ledger.spent_cost == pytest.approx(compute_cost(driver)) and 0 < cost < compute_cost(
+        driver
+    )
     driver.announce(1, {3: None})
     assert driver.get_running(ops.TrainRound).metadata.credential == "new"
 
@@ -190,12 +204,12 @@ def test_budget_is_spent_to_its_limit_across_restarts_and_other_jobs() -> None:
     chain = create_private_chain()
     driver, job = Driver(chain, enrolment=DEFAULT_ENROLMENT), chain.descriptor
     rounds = offer_every_round(driver)
-    remaining_cost = compute_max_cost(8.0) - compute_cost(job, rounds)
-    assert 0 <= remaining_cost < compute_cost(job, [1])
+    remaining_cost = compute_max_cost(8.0) - compute_cost(driver)
+    assert 0 <= remaining_cost < 0.01 * job.guarantee.budget_per_round
     request = get_request(driver.start())
     assert request.budget.remaining_cost == pytest.approx(remaining_cost, abs=1e-9)
     assert (
-        request.budget.charged_count == request.budget.last_charged_round > 0
+        request.budget.remaining_rounds == 0 < request.budget.last_charged_round == len(rounds)
         and "privacy_epsilon" in request.refusal.message
     )
     driver.chain = create_private_chain("other")
@@ -224,10 +238,9 @@ def test_client_stays_after_its_last_affordable_update_and_sends_it_again_if_its
     assert get_request(driver).refusal is not None
 
 
-def test_unaffordable_round_is_skipped_and_a_cheaper_one_is_trained() -> None:
+def test_round_before_a_charged_pass_of_its_block_is_skipped_and_another_is_trained() -> None:
     chain = create_private_chain()
-    driver, unit_cost = Driver(chain, enrolment=ENROLMENT), compute_cost(chain.descriptor, [1])
-    charges = JobCharges("job", compute_max_cost(8.0) - 1.1 * unit_cost, ((1, 1),))
+    driver, charges = Driver(chain, enrolment=ENROLMENT), JobCharges("job", 0.5, {5: 0.5})
     driver.record = ClientRecord(ledger=PrivacyLedger(charges.cost, {chain.descriptor_digest: charges}))
     driver.start().announce(2, {3: None})
     assert not driver.list_started(ops.TrainRound) and get_request(driver).is_available
@@ -249,10 +262,11 @@ def test_stated_limit_covers_all_jobs_including_those_of_release_0_2_0(limit_nam
     driver, costs = Driver(create_private_chain(), enrolment=enrolment), [0.5]
     driver.record = ClientRecord(ledger=PrivacyLedger(0.5))
     for job_id in ("job", "second", "third"):
-        driver.chain = create_private_chain(job_id)
-        costs.append(compute_cost(driver.chain.descriptor, offer_every_round(driver)))
+        driver.chain, driver.history = create_private_chain(job_id), []
+        offer_every_round(driver)
+        costs.append(compute_cost(driver))
     assert costs[1] > costs[2] > costs[3] == 0
-    assert 0 <= compute_max_cost(12.0) - sum(costs) < compute_cost(driver.chain.descriptor, [1])
+    assert 0 <= compute_max_cost(12.0) - sum(costs) < driver.chain.descriptor.guarantee.budget_per_round
 
 
 def test_exhausted_budget_of_a_stored_job_does_not_end_a_client_that_waits_for_a_job() -> None:
@@ -288,10 +302,7 @@ def test_client_that_the_key_holders_refuse_for_its_budget_reports_none_and_trai
     driver.end(ops.SendUpdate, UploadReply("invalid", "i0", reason="budget"))
     driver.announce(0, {1: None})
     request = get_request(driver)
-    assert (
-        replace(request.budget, next_costs=()) == BudgetReport(0.0)
-        and "key holders' count" in request.refusal.message
-    )
+    assert request.budget == BudgetReport(0.0) and "key holders' count" in request.refusal.message
     driver.announce(0, {1: None, 2: None})
     assert not driver.list_running(ops.TrainRound)
 
@@ -299,7 +310,7 @@ def test_client_that_the_key_holders_refuse_for_its_budget_reports_none_and_trai
 async def test_record_of_release_0_2_0_opens_and_a_new_one_survives_a_restart(tmp_path: Path) -> None:
     ledger = {"spent_cost": 0.5, "update_counts": {"a" * 64: 2}}
     (tmp_path / "record.json").write_text(json.dumps({"record": {"ledger": ledger}, "format_version": 1}))
-    ledger = PrivacyLedger(0.75, {"b" * 64: JobCharges("job", 0.25, ((1, 2), (5, 5)))})
+    ledger = PrivacyLedger(0.75, {"b" * 64: JobCharges("job", 0.25, {1: 0.125, 5: 0.125})})
     record = ClientRecord(RecordPosition(3, 4, "id"), ledger, "b" * 64, frozenset({1}))
     with DiskStore(tmp_path) as store:
         assert (await store.load_record()).ledger == PrivacyLedger(0.5)
@@ -320,9 +331,9 @@ def test_client_that_spent_its_budget_reports_no_refusal_of_a_completed_job() ->
     driver = Driver(create_private_chain(), enrolment=ENROLMENT)
     offer_every_round(driver)
     driver.history = []
-    driver.start().announce(40, position=(1000, 0), is_finished=True)
+    driver.start().announce(40, position=(10**6, 0), is_finished=True)
     driver.wake()
-    driver.announce(40, position=(1000, 0), is_finished=True)
+    driver.announce(40, position=(10**6, 0), is_finished=True)
     assert driver.list_actions(events.JobCompleted) and not driver.list_actions(events.JobRefused)
 
 

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.client import events
 from fedlap.client.interfaces import ClientRecord, JobCharges, PendingRound, PrivacyLedger
 from fedlap.client.state import operations as ops
@@ -126,7 +126,7 @@ def test_skipped_round_is_not_charged_and_is_trained_again():
 @pytest.mark.parametrize("is_refused_meanwhile", [False, True])
 def test_round_that_awaits_its_collection_counts_against_the_budget(is_refused_meanwhile):
     driver = Driver(chain := create_private_chain(), enrolment=ENROLMENT)
-    cost = compute_max_cost(8.0) - (1.1 + is_refused_meanwhile) * compute_round_cost(chain.descriptor, (), 1)
+    cost = compute_max_cost(8.0) - (1.1 + is_refused_meanwhile) * chain.descriptor.guarantee.budget_per_round
     driver.record = ClientRecord(
         ledger=PrivacyLedger(cost, {chain.descriptor_digest: JobCharges("job", cost)})
     )

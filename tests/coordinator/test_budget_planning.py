@@ -9,7 +9,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_job_cost, compute_max_cost, create_budget_report
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.coordinator.api.planning_inputs import fetch_policy
@@ -25,6 +26,7 @@ from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.privacy import BudgetReport, PrivacyPolicy
 from tests.coordinator.jobs import create_job
 from tests.key_holder.service import run_key_holders
+from tests.support.masking import create_allowance
 
 POLICY = PrivacyPolicy(min_sum_size=2)
 TOTAL_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon=8.0)
@@ -96,7 +98,11 @@ async def run_planner(policy=POLICY, enrolled_count=2):
 
 
 def compute_cost(job, round_count=ROUND_COUNT):
-    return compute_job_cost(job, ((1, round_count),), round_count)
+    """Return what a client with exactly the planned budget spends."""
+    allowance = Allowance(job, ROUND_COUNT * job.guarantee.budget_per_round * (1 + 5e-7))
+    for number in range(1, round_count + 1):
+        allowance, _ = allowance.charge_round(number)
+    return sum(allowance.round_costs.values())
 
 
 def assert_budget_is_filled(*costs):
@@ -233,7 +239,7 @@ async def test_clients_that_check_in_or_are_enrolled_after_a_job_are_not_absent(
 @pytest.mark.parametrize("kind", ["subject", "token"])
 async def test_round_1_waits_until_enough_unrevoked_clients_have_checked_in(kind):
     def load_model(indexes, token_suffix=""):
-        check_in = CheckIn("first", 0, 0, budget=create_budget_report(job, (), compute_max_cost(8.0), 0))
+        check_in = CheckIn("first", 0, 0, budget=create_allowance(job).create_report())
         client_ids = [f"client-{index}" for index in indexes]
         reports = [ClientReport(key, check_in, token_id=key + token_suffix) for key in client_ids]
         scheduler.invitations.apply_revocations()

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from benchmarks.fleet_model.__main__ import run_model
 from benchmarks.fleet_model.client import Client
 from benchmarks.fleet_model.service import Assumptions, Service
-from fedlap.aggregation.accounting import compute_round_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
@@ -76,7 +76,7 @@ def test_a_job_with_the_default_fleet_size_finishes_with_smaller_cohorts(share, 
 @pytest.mark.parametrize(("share", "settings"), [(0.85, {}), (0.9, {}), (0.75, {"min_updates": 60})], ids=str)
 def test_a_job_that_its_clients_cannot_pay_for_spends_nothing_and_its_remedy_finishes(share, settings):
     service = run_default_fleet(share, **settings)
-    assert not any(client.charged_rounds for client in service.clients.values())
+    assert not any(client.allowance.round_costs for client in service.clients.values())
     code, message = service.scheduler.reason
     fleet_size = int(re.search(r"none is spent yet: .* fleet_size = (\d+)", message)[1])
     assert code == "waiting_for_clients"
@@ -144,9 +144,6 @@ def test_a_job_that_needs_more_first_passes_than_it_has_clients_finishes_or_spen
     assert run_partial_fleet(6, 4, 200, 19, 10, 10).job.latest_version in (0, 6)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the supply ignores which blocks a client has trained"
-)
 def test_a_job_of_three_passes_whose_budgets_pay_for_one_finishes_or_spends_nothing():
     assert run_partial_fleet(10, 4, 260, 29, 13, 9).job.latest_version in (0, 10)
 
@@ -325,11 +322,9 @@ def test_a_short_job_whose_clients_have_spent_part_of_their_budgets_finishes(aff
         job={"fleet_size": None},
     )
     service = Service(scenario, Assumptions())
-    costs = [
-        compute_round_cost(service.descriptor, ((1, index),), index + 1) for index in range(affordable_count)
-    ]
+    cost = 1.001 * affordable_count * service.descriptor.guarantee.budget_per_round
     for client in service.clients.values():
-        client.remaining_cost = 1.001 * sum(costs)
+        client.allowance = Allowance(service.descriptor, cost)
     service.run_job()
     assert service.job.phase == "finished"
 

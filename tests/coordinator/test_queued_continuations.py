@@ -6,7 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.cost_quantiles import summarise_costs
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.key_holder_messages import RecordedCosts
@@ -18,17 +19,17 @@ SETTINGS = {"clients_per_round": 6, "fleet_size": CLIENT_COUNT}
 
 def run_rounds(job, clients, generator, unseen_share):
     """Return the number of committed rounds. No key holder sees `unseen_share` of the paid updates."""
-    max_cost, charged = compute_max_cost(job.guarantee.epsilon), dict.fromkeys(range(len(clients)), ())
+    allowances = [Allowance(job, compute_max_cost(job.guarantee.epsilon) - item.cost) for item in clients]
     order = generator.sample(range(len(clients)), len(clients))
     for number in range(1, job.spec.rounds + 1):
-        costs = {index: compute_round_cost(job, charged[index], number) for index in order}
-        cohort = [index for index in order if clients[index].cost + costs[index] <= max_cost]
+        cohort = [index for index in order if allowances[index].can_afford([number])]
         if len(cohort) < job.min_updates:
             return number - 1
         for index in cohort[: job.max_cohort_size]:
-            charged[index] = add_round(charged[index], number)
-            clients[index].cost += costs[index]
-            clients[index].recorded_cost += costs[index] * (generator.random() >= unseen_share)
+            allowances[index], _ = allowances[index].charge_round(number)
+            cost = allowances[index].round_costs[number]
+            clients[index].cost += cost
+            clients[index].recorded_cost += cost * (generator.random() >= unseen_share)
     return job.spec.rounds
 
 

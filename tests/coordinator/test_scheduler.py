@@ -6,7 +6,6 @@ import statistics
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.scheduling.selection import count_required_clients
@@ -309,13 +308,13 @@ def test_a_round_that_lacks_clients_invites_one_whose_budget_ends_with_it(is_des
     reports = [ClientReport(f"client-{index}", CheckIn("job", 0, 0), False) for index in range(10)]
     invitations.record_reports([] if is_deserted else reports, 0.0)
     invitations.refresh_readiness(1.0, set(), [], 0.0)
-    check_in = CheckIn("job", 0, 0, budget=BudgetReport(1.5 * compute_round_cost(job, (), 1)))
+    check_in = CheckIn("job", 0, 0, budget=BudgetReport(0.1, remaining_rounds=1))
     assert invitations.record_reports([ClientReport("last", check_in, False)], 0.0) == expected_ids
 
 
 def test_the_first_cohort_invites_clients_whose_budget_pays_for_two_rounds():
     job = MaskedJob(policy=PrivacyPolicy(min_sum_size=10), rounds=40, clients_per_round=10).descriptor
-    check_in = CheckIn("job", 0, 0, budget=BudgetReport(2.5 * compute_round_cost(job, (), 1)))
+    check_in = CheckIn("job", 0, 0, budget=BudgetReport(0.2, remaining_rounds=2))
     reports = [ClientReport(f"client-{index}", check_in, False) for index in range(10)]
     assert len(Scheduler(job, create_job()[1], 0.0).invitations.record_reports(reports, 0.0)) == 10
 

@@ -233,14 +233,15 @@ class Checker:
         sums, counts, unit = np.zeros(rest.size), np.zeros(rest.size), 1.0
         for item in contributions:
             stop = min(trained.count_words(item.get("stripe_count", trained.stripe_count)), released_count)
-            sums[:stop] += updates[item["client_id"]][:stop]
+            sums[:stop] += item.get("norm_factor", 2**16) / 2**16 * updates[item["client_id"]][:stop]
             counts[:stop] += 1
         if job.guarantee is not None:
-            # Every update is scaled to the clipping norm, and the divisor is fixed.
-            counts[:], unit = job.spec.clients_per_round, masking.clip_level * masking.scale / UPDATE_RMS
+            # Every update is scaled to its stated norm, and the divisor is fixed.
+            counts[:] = job.spec.clients_per_round * job.guarantee.mean_norm
+            unit = masking.clip_level * masking.scale / UPDATE_RMS
             secret, stop = self._draw_secrets[job.job_id], FIRST_VALUE_SUM + rest.size
             sums += generate_noise(job, secret, version, FIRST_VALUE_SUM, stop) * masking.scale / unit
-        rest = rest * np.maximum(counts, 1) / unit - sums
+        rest = rest * np.where(counts, counts, 1) / unit - sums
         return np.array([update @ rest / (update @ update) for update in updates.values()])
 
     def _count_released_words(self, job, round_number, contributions):

@@ -149,13 +149,14 @@ test("an update whose verdict is pending is asked for again", OPTIONS, async (co
 });
 
 test("a ledger of format 1 opens, and a changed digit in its successor is detected", OPTIONS, () => {
-  const masking = { guarantee: { epsilon: 8, account: "job" }, noise_multiplier: 2 };
-  const chain = { descriptor: { masking, layout: { blocks: [{}, {}] } }, descriptorDigest: "digest" };
+  const masking = { guarantee: { epsilon: 8, account: "job", budget_per_round: 0.25 }, noise_multiplier: 2 };
+  const chain = { descriptor: { masking, spec: { rounds: 5 }, layout: { blocks: [{}, {}] } }, descriptorDigest: "digest" };
   const path = `${mkdtempSync("client-")}/ledger.json`;
   const jobs = { digest: { account: "job", cost: 1, rounds: [1] } };
   writeFileSync(path, JSON.stringify({ format_version: 1, jobs }));
   new Budget(path, chain, Infinity).chargeRound(2);
-  assert.deepEqual(new Budget(path, chain, Infinity).createReport(0).next_costs.map(Math.sign), [0, 0, 1, 1, 1]);
+  const report = new Budget(path, chain, Infinity).createReport();
+  assert.deepEqual([report.remaining_rounds, report.paid_rounds], [4, [2]]);
 
   writeFileSync(path, readFileSync(path, "utf8").replace('"cost":1.25', '"cost":0.25'));
   assert.throws(() => new Budget(path, chain, Infinity), /damaged/);

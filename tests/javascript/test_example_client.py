@@ -156,7 +156,7 @@ async def test_enrolled_clients_finish_a_private_job_and_keep_their_ledgers(tmp_
         assert all("finished at version 5" in lines[-1] for lines in outputs)
         for path in (tmp_path / "ledger.json", cluster.directory / "second.toml.ledger.json"):
             (charges,) = json.loads(path.read_text())["jobs"].values()
-            assert charges["rounds"] == [1, 2, 3, 4, 5]
+            assert list(map(int, charges["round_costs"])) == [1, 2, 3, 4, 5]
             assert charges["cost"] == pytest.approx(compute_max_cost(8.0), rel=1e-4)
 
         async with start_script(MAIN_SCRIPT, cluster.directory, "first", *options) as first:

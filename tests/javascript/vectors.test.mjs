@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import test from "node:test";
 
-import { Budget, computeMaxCost, computeRoundCost } from "../../examples/javascript/budget.mjs";
+import { Budget, computeMaxCost } from "../../examples/javascript/budget.mjs";
 import { computeWorstRms } from "../../examples/javascript/candidates.mjs";
 import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
@@ -154,10 +154,17 @@ test("policy: a parameter outside its range is refused", () => {
   }
 });
 
-test("costs", () => {
+test("costs", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "ledger-"));
+  context.after(() => rmSync(directory, { recursive: true }));
   for (const { epsilon, cost } of privacyVectors.max_costs) assert.ok(Math.abs(computeMaxCost(epsilon) / cost - 1) < 1e-9);
-  for (const { charged_rounds: chargedRounds, round, cost } of privacyVectors.round_costs) {
-    assert.ok(Math.abs(computeRoundCost(privacyVectors.descriptor, chargedRounds, round) - cost) < 1e-12);
+  for (const vector of privacyVectors.charges) {
+    const chain = { descriptor: privacyVectors.descriptor, descriptorDigest: "digest" };
+    const budget = new Budget(join(directory, vector.rounds.join("-")), chain, Infinity);
+    assert.deepEqual(vector.rounds.map((round) => budget.chargeRound(round)), vector.norm_factors);
+    assert.ok(Math.abs(budget.createReport().remaining_cost - vector.remaining_cost) < 1e-8);
+    const rounds = chain.descriptor.schedule.map((_, index) => index + 1);
+    assert.deepEqual(rounds.filter((round) => !budget.canAfford(round)), vector.refused_rounds);
   }
 });
 
@@ -169,9 +176,10 @@ test("the ledger limits an account and all jobs, across restarts", (context) => 
     const descriptor = structuredClone(privacyVectors.descriptor);
     descriptor.masking.guarantee.account = account;
     const openBudget = () => new Budget(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon);
-    for (let round = 1; openBudget().canAfford(round); round++) openBudget().chargeRound(round);
-    const report = openBudget().createReport(0);
-    return [report.charged_count, report.last_charged_round];
+    let count = 0;
+    while (openBudget().canAfford(count + 1)) openBudget().chargeRound(++count);
+    const report = openBudget().createReport();
+    return [count, report.paid_rounds.at(-1) ?? 0];
   }
   const expectedCharges = Array(2).fill(privacyVectors.affordable_round_count);
   assert.deepEqual(spendBudget("first", "a", Infinity), expectedCharges);

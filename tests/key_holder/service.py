@@ -22,7 +22,14 @@ from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.protocol.privacy import DEMO_POLICY
 from fedlap.security.authority import create_authority
 from fedlap.security.tokens import TokenVerifier
-from tests.support.masking import IDENTITY_KEY, IDENTITY_KEYS, UPDATE_RMS, MaskedJob, create_range_query
+from tests.support.masking import (
+    IDENTITY_KEY,
+    IDENTITY_KEYS,
+    UPDATE_RMS,
+    MaskedJob,
+    choose_norm_factor,
+    create_range_query,
+)
 
 
 class MemoryRecord:
@@ -154,6 +161,9 @@ class KeyHolders:
         if delta is None:
             delta = np.random.default_rng(index).normal(0, UPDATE_RMS, self.job.parameter_count).astype("f4")
         credential = self.authority.create_token_issuer().issue_token("device", subject or f"client-{index}")
+        fields.setdefault(
+            "norm_factor", choose_norm_factor(self.job.descriptor, fields.get("round_number", 1))
+        )
         return self.job.encode_update(delta, index, **{"credential": credential} | fields)
 
     def get_reference(self, round_number=1):

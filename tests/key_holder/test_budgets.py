@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import add_round, compute_max_cost, compute_round_cost
+from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.planning import BLANK_KEY, add_masking
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
@@ -11,23 +12,14 @@ from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.key_holder.service import run_key_holders
+from tests.support.masking import choose_norm_factor, count_affordable_rounds, create_allowance
 
 POLICY = PrivacyPolicy(min_sum_size=2)
 SETTINGS = {"rounds": 12, "fleet_size": 60}
 
 
-def count_affordable_rounds(job):
-    cost, charged = 0.0, ()
-    for number in range(1, job.spec.rounds + 1):
-        cost += compute_round_cost(job, charged, number)
-        if cost > compute_max_cost(job.guarantee.epsilon):
-            return number - 1
-        charged = add_round(charged, number)
-    raise AssertionError("the budget lasts for the whole job")
-
-
-async def check_clients(holders, round_number, indices=(0, 2)):
-    updates = [holders.create_update(index, round_number=round_number) for index in indices]
+async def check_clients(holders, round_number, indices=(0, 2), **fields):
+    updates = [holders.create_update(index, round_number=round_number, **fields) for index in indices]
     return await holders.check_updates(updates, round_number)
 
 
@@ -56,7 +48,8 @@ async def test_later_open_round_that_arrives_first_takes_the_last_of_the_budget(
         last_round = count_affordable_rounds(holders.job.descriptor)
         for number in range(1, last_round):
             await holders.release_round(await holders.accept_updates(2, number), number)
-        assert await check_clients(holders, last_round + 1) == ["accepted", "accepted"]
+        fields = {"norm_factor": choose_norm_factor(holders.job.descriptor, last_round) // 2}
+        assert await check_clients(holders, last_round + 1, **fields) == ["accepted", "accepted"]
         assert await check_clients(holders, last_round) == ["budget", "accepted"]
 
 
@@ -109,12 +102,44 @@ async def test_a_continuation_after_a_restore_fits_the_ledgers_of_its_clients(is
         costs = api.FleetCosts(await holders.leader.get_costs(api.CostRequest("job")))
         job = create_descriptor("second", first.spec, first.layout, "job@1")
         second = add_masking(job, POLICY, BLANK_KEY, origin=first, costs=costs)
-        spent_cost = sum(
-            compute_round_cost(item, ((1, number - 1),) if number > 1 else (), number)
-            for item, round_count in ((first, 7), (second, 12))
-            for number in range(1, round_count + 1)
+        allowance = Allowance(second, create_allowance(first, range(1, 8)).remaining_cost)
+        assert allowance.count_remaining_rounds() == 12
+        assert 12 * second.guarantee.budget_per_round > allowance.remaining_cost - 0.001 * compute_max_cost(
+            8.0
         )
-        assert 0.999 * compute_max_cost(8.0) < spent_cost <= compute_max_cost(8.0)
+
+
+@pytest.mark.parametrize("is_one_batch", [False, True])
+@pytest.mark.parametrize("norm_factors", [(2**14, 2**15), (2**15, 2**14)])
+async def test_round_costs_the_largest_norm_of_a_subjects_envelopes(norm_factors, is_one_batch):
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        updates = [holders.create_update(0, norm_factor=factor) for factor in norm_factors]
+        for batch in [updates] if is_one_batch else [updates[:1], updates[1:]]:
+            assert set(await holders.check_updates(batch)) == {"accepted"}
+            await holders.restart()
+        for number in range(1, 13):
+            others = [
+                holders.create_update(2 * number + index, round_number=number, norm_factor=0)
+                for index in (0, 1)
+            ]
+            await holders.check_updates(others, number)
+            await holders.release_round(others, number)
+        quantile = (await holders.leader.get_costs(api.CostRequest())).quantiles[0]
+        assert quantile.cost == pytest.approx(compute_round_cost(holders.job.descriptor, {}, 1, 2**15))
+
+
+async def test_second_envelope_with_an_unaffordable_norm_is_refused():
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        last_round = await spend_budgets(holders)
+        norm_factor = choose_norm_factor(holders.job.descriptor, last_round) + 2
+        assert await check_clients(holders, last_round, norm_factor=norm_factor) == ["budget", "accepted"]
+
+
+async def test_small_stated_norms_give_a_client_no_more_rounds():
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        for number in range(1, count_affordable_rounds(holders.job.descriptor) + 1):
+            await holders.release_round(await holders.accept_updates(2, number, norm_factor=0), number)
+        assert await check_clients(holders, number + 1, norm_factor=0) == ["budget", "accepted"]
 
 
 async def test_recorded_costs_omit_other_accounts_and_revoked_clients():

@@ -5,6 +5,8 @@ import secrets
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation import create_scheme
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
 from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
 from fedlap.aggregation.planning import add_masking
@@ -15,7 +17,7 @@ from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
-from fedlap.protocol.privacy import DEMO_POLICY
+from fedlap.protocol.privacy import DEMO_POLICY, FULL_NORM_FACTOR
 
 IDENTITY_KEY = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
 IDENTITY_KEYS = (IDENTITY_KEY.public_key().public_bytes_raw().hex(),)
@@ -28,6 +30,29 @@ def create_range_query(payload, update_digest):
     sampler = RangeSampler(secrets.token_bytes(32))
     sampler.feed(payload)
     return sampler.create_query(update_digest)
+
+
+def create_allowance(job, rounds=()):
+    """Return that of a client with the whole budget, after its updates for `rounds`."""
+    allowance = Allowance(job, compute_max_cost(job.guarantee.epsilon))
+    for number in rounds:
+        allowance, _ = allowance.charge_round(number)
+    return allowance
+
+
+def compute_cost(job, rounds):
+    return sum(create_allowance(job, rounds).round_costs.values())
+
+
+def count_affordable_rounds(job):
+    return create_allowance(job).count_remaining_rounds()
+
+
+def choose_norm_factor(job, round_number):
+    """Return that of a client that has taken part in every earlier round, while it can pay."""
+    if job.guarantee is None or not 0 < round_number <= count_affordable_rounds(job):
+        return FULL_NORM_FACTOR
+    return create_allowance(job, range(1, round_number)).charge_round(round_number)[1]
 
 
 class MaskedJob:

@@ -1,16 +1,17 @@
 """Exact accounting of the Gaussian mechanism (Balle and Wang 2018; Dong, Roth and Su 2019).
 
 A client's *cost* is the squared sensitivity of all that it has sent, over the noise's variance. Costs add
-over blocks and jobs, also if the operator chooses the rounds adaptively (Smith and Thakurta 2022). Within a
-block it is |C x|^2 / noise_multiplier^2, for noise.py's strategy C and the passes x that the client sent.
+over blocks and jobs, also if rounds and norms are chosen adaptively (Smith and Thakurta 2022). The values of
+a block cost |C w|^2 in units of a full update, for noise.py's strategy C and the norms w of its passes.
+See journal/update-norms.md.
 """
 
 import functools
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import PRIVACY_DELTA, REPORTED_ROUND_COUNT, BudgetReport, RoundRanges
+from fedlap.protocol.privacy import FULL_NORM_FACTOR, PRIVACY_DELTA, RoundRanges
 
 _BISECTION_STEPS = 100
 _MAX_EPSILON = 700.0  # The exponential overflows above it.
@@ -39,44 +40,60 @@ def compute_max_cost(epsilon: float) -> float:
     return _find_boundary(lambda cost: _compute_delta(cost, epsilon) <= PRIVACY_DELTA, 0.0, _MAX_EPSILON)
 
 
-def compute_overlap(charged: RoundRanges, round_number: int, block_count: int, correlation: float) -> float:
-    """Return the sum of correlation ** (distance in passes) over the other `charged` rounds of the block."""
-    total = 0.0
-    for first, last in charged:
-        for near, far in (
-            (round_number - last, round_number - first),
-            (first - round_number, last - round_number),
-        ):
-            nearest, farthest = max(-(-near // block_count), 1), far // block_count
-            if nearest <= farthest:
-                total += (correlation**nearest - correlation ** (farthest + 1)) / (1 - correlation)
-    return total
+def compute_unit_costs(job: JobDescriptor) -> tuple[float, float]:
+    """Return the cost of an update's statistics, and that of its values at the full norm in a new block."""
+    cost, share = job.get_masking().noise_multiplier ** -2, job.get_guarantee().statistics_share
+    return share * cost, (1 - share) * cost
 
 
-def compute_round_cost(job: JobDescriptor, charged: RoundRanges, round_number: int) -> float:
-    """Return what an update for `round_number` adds to the cost of a client that has paid for `charged`.
+def _compute_overlap(job: JobDescriptor, round_costs: Mapping[int, float], round_number: int) -> float:
+    """Return the sum of norm x correlation ** (distance in passes) over the block's earlier rounds.
 
-    At most one update of a client joins a round's sum, so a round is paid for once.
+    A round's values cost (overlap + norm) ** 2 - overlap ** 2, so the costs alone determine the result.
     """
-    if (guarantee := job.guarantee) is None:
-        return math.inf
-    if any(first <= round_number <= last for first, last in charged):
-        return 0.0
-    overlap = compute_overlap(charged, round_number, len(job.layout.blocks), guarantee.noise_correlation)
-    return (1 + 2 * overlap) / job.get_masking().noise_multiplier ** 2
-
-
-def compute_stay_cost(job: JobDescriptor, round_count: int, correlation: float) -> float:
-    """Return the cost of `round_count` consecutive rounds, at a noise multiplier of 1."""
-    block_count = len(job.layout.blocks)
-    overlaps = (
-        compute_overlap(((1, last),), last, block_count, correlation) for last in range(1, round_count + 1)
+    statistics_cost, value_cost = compute_unit_costs(job)
+    block_count, correlation = len(job.layout.blocks), job.get_guarantee().noise_correlation
+    square = sum(
+        correlation ** (2 * distance) * max(round_costs[number] - statistics_cost, 0.0)
+        for distance, number in enumerate(range(round_number - block_count, 0, -block_count), start=1)
+        if number in round_costs
     )
-    return round_count + 2 * sum(overlaps)
+    return math.sqrt(square / value_cost)
+
+
+def compute_round_cost(
+    job: JobDescriptor,
+    round_costs: Mapping[int, float],
+    round_number: int,
+    norm_factor: int = FULL_NORM_FACTOR,
+) -> float:
+    """Return the cost of `round_number` for a client that has paid `round_costs` in the job, by round.
+
+    It is infinite after a later pass of the same block, whose cost would have had to include this one.
+    """
+    block_count = len(job.layout.blocks)
+    later_rounds = range(round_number + block_count, job.spec.rounds + 1, block_count)
+    if job.guarantee is None or any(number in round_costs for number in later_rounds):
+        return math.inf
+    (statistics_cost, value_cost), norm = compute_unit_costs(job), norm_factor / FULL_NORM_FACTOR
+    return statistics_cost + value_cost * norm * (norm + 2 * _compute_overlap(job, round_costs, round_number))
+
+
+def compute_affordable_norm(
+    job: JobDescriptor, round_costs: Mapping[int, float], round_number: int, cost: float
+) -> float:
+    """Return the unrounded norm_factor at which compute_round_cost is `cost`, within its range."""
+    statistics_cost, value_cost = compute_unit_costs(job)
+    overlap = _compute_overlap(job, round_costs, round_number)
+    norm = math.sqrt(overlap**2 + max(cost - statistics_cost, 0.0) / value_cost) - overlap
+    return FULL_NORM_FACTOR * min(max(norm, 0.0), 1.0)
 
 
 def compute_job_cost(job: JobDescriptor, charged: RoundRanges, last_round: int) -> float:
-    """Return the sum of compute_round_cost over the sorted, disjoint `charged` rounds up to `last_round`."""
+    """Return a bound on the cost of the sorted, disjoint `charged` rounds up to `last_round`.
+
+    It is what a retired job charged: the full norm, with statistics that repeat like the values.
+    """
     if (guarantee := job.guarantee) is None:
         return math.inf
     cost, latest_passes = 0.0, dict[int, tuple[int, float]]()
@@ -88,19 +105,6 @@ def compute_job_cost(job: JobDescriptor, charged: RoundRanges, last_round: int) 
             latest_passes[slot] = pass_index, 1 + overlap
             cost += 1 + 2 * overlap
     return cost / job.get_masking().noise_multiplier ** 2
-
-
-def create_budget_report(
-    job: JobDescriptor, charged: RoundRanges, remaining_cost: float, version: int
-) -> BudgetReport:
-    """`version` is the client's manifest_version."""
-    numbers = range(version + 1, version + 1 + REPORTED_ROUND_COUNT)
-    return BudgetReport(
-        max(remaining_cost, 0.0),
-        sum(last - first + 1 for first, last in charged),
-        charged[-1][1] if charged else 0,
-        tuple(compute_round_cost(job, charged, number) for number in numbers),
-    )
 
 
 def add_round(charged: RoundRanges, round_number: int) -> RoundRanges:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
+from fedlap.aggregation.accounting import compute_job_cost, compute_max_cost
 from fedlap.aggregation.cost_quantiles import combine_costs, get_costs, list_last_ranks, summarise_costs
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.protocol.job import JobDescriptor
@@ -62,8 +62,7 @@ def _reserve_costs(
     """Return `paid` with the job's remaining rounds. One cohort may take part in all of them."""
     job, version = usage
     paid_cost, final_cost = (
-        compute_stay_cost(job, count, guarantee.noise_correlation) / job.get_masking().noise_multiplier ** 2
-        for count in (version, job.spec.rounds)
+        compute_job_cost(job, ((1, count),), count) for count in (version, job.spec.rounds)
     )
     if (max_cost := min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))) <= 0:
         return paid

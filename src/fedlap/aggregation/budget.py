@@ -8,20 +8,24 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_stay_cost
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.allowance import compute_spending_share
 from fedlap.aggregation.cost_quantiles import get_costs, list_last_ranks
-from fedlap.aggregation.tuning import choose_statistics_share, estimate_noise_variance
+from fedlap.aggregation.tenure import TENURE_MARGIN, choose_private_tenure
+from fedlap.aggregation.tuning import choose_statistics_cost, estimate_noise_variance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, PolicyReply
 from fedlap.protocol.privacy import FormalGuarantee
 
-# Consecutive rounds that a client can pay for, over the mean that the job needs of each. Cohorts exceed
+# Rounds that a client can pay for, over the mean that the job needs of each. Cohorts exceed
 # clients_per_round, and clients are online for unequal times, and fast ones take more rounds.
 _ROUND_MARGIN = 2.2
 # A client is released before its budget ends, which wastes a large share of a short one.
 _UNUSED_ROUND_COUNT = 4
 _MAX_ROUND_MARGIN = 3.0
+# The mean rounds of the clients that take part, over the mean that the job needs of each client.
+_PARTICIPATION_FACTOR = 1.4
 USABLE_BUDGET_SHARE = 0.8
 """Of a budget that ends before the job. The rest is left with too few clients for a round."""
 # The clients that are present can pay for this many times the updates that the job needs to finish.
@@ -40,12 +44,20 @@ class _Budget(NamedTuple):
     """The least that one of these clients has left."""
 
 
-class _NoisePlan(NamedTuple):
-    noise_multiplier: float
-    correlation: float
-    round_count: int
-    """The consecutive rounds that the clients of `budget` can pay for."""
-    budget: _Budget
+class _RoundPlan(NamedTuple):
+    budget: float
+    max_rounds: int
+    """Those that a client with the cost `budget` pays for."""
+    mean_rounds: float
+
+    @property
+    def budget_per_round(self) -> float:
+        """Rounded down, so that no platform's arithmetic finds the budget short."""
+        return self.budget / self.max_rounds * (1 - 1e-6)
+
+    @property
+    def spending_exponent(self) -> float:
+        return 2 * self.max_rounds / self.mean_rounds - 1
 
 
 def _choose_budget(
@@ -103,42 +115,56 @@ def _describe_shared_budget(job: JobDescriptor, epsilon: float) -> str:
     )
 
 
-def _plan_noise(job: JobDescriptor, budget: _Budget, cohort_share: float, min_margin: float) -> _NoisePlan:
-    """Return the noise at which the clients of `budget` pay for `cohort_share` of each round's cohort."""
+def _plan_rounds(job: JobDescriptor, budget: _Budget, cohort_share: float, min_margin: float) -> _RoundPlan:
+    """Return the rounds with which the clients of `budget` fill `cohort_share` of each round's cohort."""
     spec = job.spec
     mean_rounds = spec.rounds * spec.clients_per_round / budget.client_count
     margin = cohort_share * min(_ROUND_MARGIN + _UNUSED_ROUND_COUNT / mean_rounds, _MAX_ROUND_MARGIN)
-    # A client that could not stay for one pass would download more to catch up than it uploads.
-    tenure_rounds = spec.tenure_rounds or len(job.layout.blocks)
+    tenure = choose_private_tenure(job, budget.remaining_cost)
     # An invitation needs the budget for the open rounds and the next one.
-    min_round_count = max(tenure_rounds, job.open_round_count + 1)
-    round_count = min(max(math.ceil(max(margin, min_margin) * mean_rounds), min_round_count), spec.rounds)
-    stay_costs = {key: compute_stay_cost(job, round_count, key) for key in _CORRELATIONS}
-    correlation = min(stay_costs, key=lambda key: stay_costs[key] * estimate_noise_variance(job, key))
-    # Rounded up, so that no platform's arithmetic finds the budget short.
-    noise_multiplier = math.sqrt(stay_costs[correlation] / budget.remaining_cost) * (1 + 1e-6)
-    return _NoisePlan(noise_multiplier, correlation, round_count, budget)
+    round_count = max(
+        max(margin, min_margin) * mean_rounds, round(TENURE_MARGIN * tenure), job.open_round_count + 1
+    )
+    max_rounds = min(math.ceil(round_count), spec.rounds)
+    expected_rounds = max(_PARTICIPATION_FACTOR * cohort_share * mean_rounds, tenure)
+    return _RoundPlan(budget.remaining_cost, max_rounds, min(expected_rounds, max_rounds))
 
 
-def _choose_noise(
+def _estimate_mean_update(
+    job: JobDescriptor, plan: _RoundPlan, value_budget: float, max_cost: float, correlation: float
+) -> tuple[float, float]:
+    """Return the mean norm, as the root of a cost, and the mean cost of the values in consecutive rounds."""
+    block_count, exponent = len(job.layout.blocks), plan.spending_exponent
+    overlaps, updates, counts = [0.0] * block_count, [], range(plan.max_rounds, 0, -1)
+    for count in counts:
+        cost = min(value_budget * compute_spending_share(exponent, count, count), max_cost)
+        overlap = overlaps[count % block_count]
+        total = math.sqrt(overlap**2 + cost)
+        overlaps[count % block_count], value_budget = correlation * total, value_budget - cost
+        updates.append((total - overlap, cost))
+    norm, cost = np.average(updates, 0, np.power(counts, (exponent - 1) / 2)).tolist()
+    return norm, cost
+
+
+def _choose_rounds(
     job: JobDescriptor, epsilon: float, fleet_size: int, account_costs: CostQuantiles, reply: PolicyReply
-) -> _NoisePlan:
+) -> _RoundPlan:
     """The fleet must pay for whole cohorts, and without a stated fleet_size its present part for min_updates.
 
     The scheduler shrinks the cohorts if the others never train.
     """
     budget = _choose_budget(job, epsilon, fleet_size, 0, account_costs, reply)
     if job.spec.fleet_size is not None:
-        return _plan_noise(job, budget, 1.0, 0.0)
+        return _plan_rounds(job, budget, 1.0, 0.0)
     required_share = max(job.min_updates, reply.policy.min_sum_size) / job.spec.clients_per_round
     present_share = min(max(reply.costs.present_count / fleet_size, 1 - _MAX_ABSENT_SHARE), 1.0)
     min_margin = _MIN_UPDATES_MARGIN / USABLE_BUDGET_SHARE * required_share / present_share
-    plans = [_plan_noise(job, budget, 1.0, min_margin)]
+    plans = [_plan_rounds(job, budget, 1.0, min_margin)]
     max_absent_count = min(int(_MAX_ABSENT_SHARE * fleet_size), max(fleet_size - job.max_cohort_size, 0))
     if absent_count := min(reply.costs.absent_count, max_absent_count):
         budget = _choose_budget(job, epsilon, fleet_size, absent_count, account_costs, reply)
-        plans.append(_plan_noise(job, budget, required_share, 0.0))
-    return max(plans, key=lambda plan: plan.noise_multiplier)
+        plans.append(_plan_rounds(job, budget, required_share, 0.0))
+    return min(plans, key=lambda plan: plan.budget_per_round)
 
 
 def plan_guarantee(
@@ -155,17 +181,29 @@ def plan_guarantee(
             raise InvalidInputError(
                 f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
             )
-    noise_multiplier, correlation, round_count, budget = _choose_noise(
-        job, epsilon, fleet_size, account_costs, reply
-    )
-    round_share = min(job.max_cohort_size / fleet_size / round_count, 1 / spec.rounds)
+    plan = _choose_rounds(job, epsilon, fleet_size, account_costs, reply)
+    max_update_cost = reply.policy.min_noise**-2 if reply.policy.min_noise else math.inf
+    budget_per_round = min(plan.budget_per_round, max_update_cost)
+    statistics_cost = choose_statistics_cost(job, budget_per_round)
+    value_budget = plan.max_rounds * (budget_per_round - statistics_cost)
+    # A client's first update has the largest norm.
+    first_share = compute_spending_share(plan.spending_exponent, plan.max_rounds, spec.rounds)
+    value_cost = min(first_share * value_budget, max_update_cost - statistics_cost)
+    updates = {key: _estimate_mean_update(job, plan, value_budget, value_cost, key) for key in _CORRELATIONS}
+    correlation = max(updates, key=lambda key: updates[key][0] ** 2 / estimate_noise_variance(job, key))
+    mean_norm, mean_cost = updates[correlation]
+    round_cost = job.max_cohort_size / fleet_size * (mean_cost + statistics_cost)
     guarantee = FormalGuarantee(
         epsilon=epsilon,
         account=inherited.account if inherited else job.job_id,
         covers_origin=is_covered,
         noise_correlation=correlation,
-        statistics_share=choose_statistics_share(job, noise_multiplier),
+        statistics_share=statistics_cost / (statistics_cost + value_cost),
+        budget_per_round=budget_per_round,
+        spending_exponent=plan.spending_exponent,
+        mean_norm=round(mean_norm / math.sqrt(value_cost), 3),
+        mean_rounds=plan.mean_rounds,
         fleet_size=fleet_size,
-        mean_round_cost=budget.remaining_cost * round_share,
+        mean_round_cost=min(round_cost, plan.budget / spec.rounds),
     )
-    return guarantee, noise_multiplier
+    return guarantee, max(1 / math.sqrt(statistics_cost + value_cost), reply.policy.min_noise)

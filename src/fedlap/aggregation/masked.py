@@ -84,6 +84,7 @@ class _MaskedValidator:
             bits=header.ring_bits,
             envelope_digest=compute_digest(self._prefix),
             stripe_count=header.stripe_count,
+            norm_factor=header.norm_factor,
         )
 
     def _check_header(self, header: MaskedHeader) -> MaskedHeader:
@@ -171,8 +172,7 @@ class MaskedScheme:
             update_count = int((stripe_counts > stripe).sum())
             # A few unsampled words can pass the range check.
             limit = np.float32(update_count * masking.max_level + noise_limit)
-            # Noise cancels only if every pass scales it alike.
-            divisor = job.spec.clients_per_round if masking.guarantee else max(update_count, 1)
+            divisor = job.sum_divisor if masking.guarantee else max(update_count, 1)
             levels = unmask_range(start, stop).astype(np.float32).clip(-limit, limit)
             trained.place_stripe(stripe, levels * np.float32(masking.scale / divisor), mean)
         statistics = decode_statistics(job, round_number, word_sums, len(contributions))

@@ -25,6 +25,7 @@ from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import FULL_NORM_FACTOR
 
 # Unbiased rounding adds at most this to the mean square of the levels.
 _ROUNDING_VARIANCE = 0.25
@@ -60,9 +61,12 @@ class MaskedEncoder(UpdateEncoder):
             round=terms.round,
             base_digest=terms.base_digest,
             commitment=_PENDING_COMMITMENT if masking.guarantee else "",
+            norm_factor=metadata.norm_factor,
         )
         header.check_limits(job, terms.round)
-        self._max_norm = compute_max_norm(masking, header.parameter_count, header.stripe_count)
+        norm_share = header.norm_factor / FULL_NORM_FACTOR
+        self._max_rms = norm_share * masking.clip_level
+        self._max_norm = norm_share * compute_max_norm(masking, header.parameter_count, header.stripe_count)
         self.levels_per_unit = 0.0
         self._square_sum = 0
         # The key holders get the mask's seed alone, so they cannot remove the blinding.
@@ -92,8 +96,8 @@ class MaskedEncoder(UpdateEncoder):
 
         Noise does not shrink with an update, so under a guarantee a small one is also scaled up.
         """
-        masking = self._masking
-        target_norm = self._max_norm * math.sqrt(max(1 - _ROUNDING_VARIANCE / masking.clip_level**2, 0))
+        masking, mean_square = self._masking, max(self._max_rms**2, _ROUNDING_VARIANCE)
+        target_norm = self._max_norm * math.sqrt(1 - _ROUNDING_VARIANCE / mean_square)
         limit = _MAX_LEVELS_PER_UNIT if masking.guarantee else min(1 / masking.scale, _MAX_LEVELS_PER_UNIT)
         self.levels_per_unit = min(limit, target_norm / norm) if norm else 0.0
 

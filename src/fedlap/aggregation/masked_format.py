@@ -20,7 +20,7 @@ from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.job import FORMAT_VERSION, JobDescriptor
-from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.protocol.privacy import FULL_NORM_FACTOR, STRIPE_COUNT
 
 _MAGIC = b"FLUP"
 _HEADER = struct.Struct("<4sBBHIIII32s32s")
@@ -32,7 +32,6 @@ FIRST_STATISTICS_SUM = 38
 FIRST_VALUE_SUM = 128
 FIRST_VALUE_WORD = BLINDING_WORD_COUNT + FIRST_VALUE_SUM
 FULL_TIME_SHARE = 16
-FULL_NORM_FACTOR = 2**16
 CANDIDATE_COUNT = 32
 TAG_SIZE_BYTES = 4
 TAG_TABLE_SIZE_BYTES = CANDIDATE_COUNT * BLINDING_WORD_COUNT * TAG_SIZE_BYTES
@@ -137,7 +136,7 @@ class MaskedHeader:
         if not 1 <= self.time_share <= FULL_TIME_SHARE:
             message = f"time_share is {self.time_share}, expected 1 to {FULL_TIME_SHARE}"
             raise InvalidUpdateError("weight", message)
-        if self.norm_factor != FULL_NORM_FACTOR:
-            raise InvalidUpdateError(
-                "weight", f"norm_factor is {self.norm_factor}, expected {FULL_NORM_FACTOR}"
-            )
+        min_factor = 0 if masking.guarantee else FULL_NORM_FACTOR
+        if not min_factor <= self.norm_factor <= FULL_NORM_FACTOR:
+            message = f"norm_factor is {self.norm_factor}, expected {min_factor} to {FULL_NORM_FACTOR}"
+            raise InvalidUpdateError("weight", message)

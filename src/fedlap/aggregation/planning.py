@@ -37,7 +37,7 @@ _VALUE_LIMIT = 4
 _MIN_SENT_SHARE = 0.25
 # Fewer trained values than this save no bytes that matter.
 _MIN_TRAINED_VALUES = 2**14
-# Per ring, the fewest levels per clipping limit. A small cohort averages less rounding error.
+# Per ring, the fewest levels per RMS of the mean update. A small cohort averages less rounding error.
 _MIN_CLIP_LEVELS: dict[RingBits, float] = {12: 5.0, 16: 2.0, 20: 2.0, 24: 2.0, 32: 2.0}
 # Levels are rounded in float32, and the squares of a chunk are summed in int64.
 _MAX_CLIP_LEVEL = 2**10
@@ -86,9 +86,6 @@ def add_masking(
     ):
         # The statement would otherwise lose the warning that limits the earlier rounds' guarantee.
         guarantee = replace(guarantee, covers_origin=False)
-    if guarantee and noise < policy.min_noise:
-        round_cost = guarantee.mean_round_cost * (noise / policy.min_noise) ** 2
-        guarantee, noise = replace(guarantee, mean_round_cost=round_cost), policy.min_noise
     for ring_bits in _MIN_CLIP_LEVELS:
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
@@ -119,9 +116,8 @@ def _plan_ring(
 ) -> MaskingParameters | None:
     """Return the parameters for a ring of `ring_bits`, or None if the sums need a wider one."""
     spec, parameter_count = job.spec, max(block.parameter_count for block in job.layout.blocks)
-    noise = tuning.estimate_relative_noise(
-        job, noise_multiplier, guarantee.noise_correlation if guarantee else 0
-    )
+    mean_norm, correlation = (guarantee.mean_norm, guarantee.noise_correlation) if guarantee else (1.0, 0.0)
+    noise = tuning.estimate_relative_noise(job, noise_multiplier / mean_norm, correlation)
     if spec.upload_bits == "auto":
         share = max(tuning.choose_trained_share(job, noise), _MIN_TRAINED_VALUES / parameter_count)
         stripe_count = min(round(STRIPE_COUNT * share), STRIPE_COUNT)
@@ -150,7 +146,7 @@ def _plan_ring(
     largest_sum = unit.max_stripe_updates * _VALUE_LIMIT + MAX_NOISE_DEVIATIONS * deviation
     level = (2 ** (ring_bits - 1) - 1) / max(largest_sum, compute_min_half_ring(unit))
     level = min(level, _MAX_CLIP_LEVEL, (MAX_DEVIATION - 1) / max(deviation, 1))
-    if level < _MIN_CLIP_LEVELS[ring_bits]:
+    if mean_norm * level < _MIN_CLIP_LEVELS[ring_bits]:
         return None
     return replace(unit, scale=unit.scale / level, max_level=int(_VALUE_LIMIT * level), clip_level=level)
 

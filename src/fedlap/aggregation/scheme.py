@@ -15,6 +15,7 @@ from fedlap.aggregation.update_hash import UpdateHash
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.manifest import Contribution
+from fedlap.protocol.privacy import FULL_NORM_FACTOR
 from fedlap.protocol.statistics import ClientStatistics
 
 Sums = NDArray[Any]
@@ -39,6 +40,8 @@ class UpdateMetadata:
     """These two depend on the client's examples, so no masked update holds them."""
     allowed_step_count: int | None = None
     """The steps that the deadline allowed, or would have with more examples. None is local_steps."""
+    norm_factor: int = FULL_NORM_FACTOR
+    """That for which the client has paid."""
     credential: str = field(default="", repr=False)
     statistics: ClientStatistics = field(default_factory=ClientStatistics)
 

@@ -24,6 +24,7 @@ _PREFERRED_SERVER_RATE = 4.0
 _MAX_SERVER_RATE = 14.0
 _MIN_TRAINED_SHARE = 1 / 64
 _MAX_NOISY_SHARE = 1 / 32
+MAX_NOISY_BLOCK_RATE = _MAX_SERVER_RATE * _MAX_NOISY_SHARE
 # The cohort's sampling noise adds up over the passes. With fewer clients per pass it limits the rate.
 _CLIENTS_PER_PASS = 4
 _MIN_COHORT_RATE = 0.25
@@ -61,7 +62,10 @@ def estimate_noise_variance(job: JobDescriptor, correlation: float) -> float:
 
 
 def estimate_relative_noise(job: JobDescriptor, noise_multiplier: float, correlation: float) -> float:
-    """Return the job's noise, if it trained every value at a rate of 1, over what the model tolerates."""
+    """Return the job's noise, if it trained every value at a rate of 1, over what the model tolerates.
+
+    `noise_multiplier` is relative to the mean norm of an update.
+    """
     parameter_count = max(block.parameter_count for block in job.layout.blocks)
     variance = parameter_count * estimate_noise_variance(job, correlation)
     tolerated_noise = _TOLERATED_NOISE
@@ -101,9 +105,10 @@ def choose_vector_rate_factor(job: JobDescriptor, relative_noise: float) -> floa
     return vector_rate / choose_block_rate(job, relative_noise)
 
 
-def choose_statistics_share(job: JobDescriptor, noise_multiplier: float) -> float:
-    share = (noise_multiplier / job.spec.clients_per_round / _TARGET_STATISTICS_ERROR) ** 2
-    return min(max(share, _STATISTICS_SHARE_RANGE[0]), _STATISTICS_SHARE_RANGE[1])
+def choose_statistics_cost(job: JobDescriptor, budget_per_round: float) -> float:
+    """Return the cost of one update's statistics."""
+    share = (job.spec.clients_per_round * _TARGET_STATISTICS_ERROR) ** -2 / budget_per_round
+    return budget_per_round * min(max(share, _STATISTICS_SHARE_RANGE[0]), _STATISTICS_SHARE_RANGE[1])
 
 
 def choose_gain_clip(job: JobDescriptor) -> float:
@@ -119,9 +124,10 @@ def _estimate_noiseless_gain(job: JobDescriptor, block_rate: float) -> float:
 
 def estimate_gain_nats(job: JobDescriptor) -> float:
     """Return the expected fall of the private `job`'s loss. It is negative if the noise costs more."""
-    correlation = job.guarantee.noise_correlation if job.guarantee else 0.0
+    guarantee = job.get_guarantee()
+    noise_multiplier = job.get_masking().noise_multiplier / guarantee.mean_norm
     block_rate = job.server_learning_rate * job.stripe_count / STRIPE_COUNT
-    noise = block_rate * estimate_relative_noise(job, job.get_masking().noise_multiplier, correlation)
+    noise = block_rate * estimate_relative_noise(job, noise_multiplier, guarantee.noise_correlation)
     return _estimate_noiseless_gain(job, block_rate) - _NOISE_LOSS_NATS * noise**2
 
 

@@ -19,7 +19,7 @@ from fedlap.protocol.encoding import Count, Digest, Message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.privacy import STRIPE_COUNT, RoundRanges
+from fedlap.protocol.privacy import STRIPE_COUNT
 
 UNKNOWN_COST = sys.float_info.max
 """The spent_cost of a ledger that was lost. It leaves no budget in any job."""
@@ -123,8 +123,8 @@ class JobCharges(Message, frozen=True):
 
     account: str
     cost: float = 0.0
-    rounds: RoundRanges = ()
-    """The rounds for which it has created an update."""
+    round_costs: dict[int, float] = msgspec.field(default_factory=dict)
+    """Of the rounds for which it has created an update."""
     cluster_id: str = ""
     """The scope of `account`, which is a job id. If it is unknown, the cost counts in every cluster."""
 

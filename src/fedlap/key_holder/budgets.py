@@ -8,12 +8,13 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost, merge_ranges
+from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.cost_quantiles import summarise_costs
 from fedlap.key_holder.charge_runs import Charges
 from fedlap.key_holder.cost_ledger import BlobReader, LedgerReader
@@ -49,10 +50,19 @@ class _LoadedRound(NamedTuple):
     costs: dict[str, float]
 
 
-def compute_charge(job: JobDescriptor, key: RoundKey, spending: Spending) -> float:
-    """Return what the round `key` of `job` adds to `spending`."""
-    rounds = [item.round for item in spending if item.descriptor_digest == key.descriptor_digest]
-    return compute_round_cost(job, merge_ranges(zip(rounds, rounds, strict=True)), key.round)
+def _list_round_costs(key: RoundKey, spending: Spending) -> dict[int, float]:
+    return {
+        item.round: cost for item, cost in spending.items() if item.descriptor_digest == key.descriptor_digest
+    }
+
+
+def _estimate_charge(job: JobDescriptor, key: RoundKey, spending: Spending) -> float:
+    """Return what a client with `spending` would pay for the round `key`."""
+    remaining_cost = compute_max_cost(job.get_guarantee().epsilon) - sum_costs(spending, key.account)
+    allowance = Allowance(job, remaining_cost, _list_round_costs(key, spending))
+    if not allowance.can_afford([key.round]):
+        return 0.0
+    return allowance.charge_round(key.round)[0].round_costs[key.round]
 
 
 def is_affordable(cost: float, spending: Spending, epsilons: Mapping[str | None, float]) -> bool:
@@ -93,17 +103,28 @@ class Budgets:
         state: KeyHolderState,
         job: JobDescriptor,
         key: RoundKey,
-        subjects: Collection[str],
+        norm_factors: Mapping[str, int],
         epsilons: Mapping[str | None, float],
     ) -> dict[str, float]:
-        """Return the cost of the round `key` for those of `subjects` for which it is_affordable."""
-        costs: dict[str, float] = {}
+        """Return the cost of the round `key`, for the subjects that can pay for their `norm_factors`.
+
+        It replaces an earlier cost of the round. The limit on a subject's rounds also binds a harmful client,
+        which can state a small norm and send a larger one.
+        """
+        costs, guarantee = dict[str, float](), job.get_guarantee()
+        max_round_count = (
+            compute_max_cost(guarantee.epsilon) / guarantee.budget_per_round * (1 + COST_TOLERANCE)
+        )
+        open_costs = dict(await self._load_open_costs(state.jobs.values()))
+        open_costs.pop(key, None)
 
         def charge_subject(subject: str, spending: Spending) -> None:
-            if is_affordable(cost := compute_charge(job, key, spending), spending, epsilons):
+            round_costs = _list_round_costs(key, spending)
+            cost = compute_round_cost(job, round_costs, key.round, norm_factors[subject])
+            if len(round_costs) + 1 <= max_round_count and is_affordable(cost, spending, epsilons):
                 costs[subject] = cost
 
-        await self._visit_subjects(subjects, await self._load_open_costs(state.jobs.values()), charge_subject)
+        await self._visit_subjects(norm_factors, open_costs, charge_subject)
         return costs
 
     async def list_unreleased_entries(self, job: JobKeyRecord) -> list[tuple[LedgerEntry, dict[str, float]]]:
@@ -118,7 +139,9 @@ class Budgets:
 
             def charge_subject(subject: str, spending: Spending) -> None:
                 for key in keys:
-                    costs[key][subject] = spending.setdefault(key, compute_charge(descriptor, key, spending))
+                    costs[key][subject] = spending.setdefault(
+                        key, _estimate_charge(descriptor, key, spending)
+                    )
 
             subjects = await self._list_subjects(job) if keys else set()
             await self._visit_subjects(subjects, open_costs, charge_subject)
@@ -154,7 +177,7 @@ class Budgets:
             for descriptor, keys, subjects in cohorts:
                 for spending in select_sampled(subjects).values():
                     for key in keys:
-                        spending.setdefault(key, compute_charge(descriptor, key, spending))
+                        spending.setdefault(key, _estimate_charge(descriptor, key, spending))
             revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
             totals = [sum(item.values()) for key, item in spendings.items() if key not in revoked_hashes]
             return RecordedCosts(

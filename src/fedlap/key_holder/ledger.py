@@ -32,7 +32,7 @@ class CheckedEnvelope(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     mask_seed: bytes
     set_index: int = 0
     cost: float = 0.0
-    """What the round costs `subject`. Later batches of the round repeat no cost."""
+    """The largest of these is what the round costs `subject`."""
 
 
 def list_masks(envelopes: Iterable[CheckedEnvelope]) -> list[Mask]:
@@ -51,9 +51,9 @@ class RoundLedger:
         self._tag_key = tag_key
         self.envelopes: dict[str, CheckedEnvelope] = {}
         self.envelope_counts: Counter[str] = Counter()
-        """By subject. A subject that is listed has used this round of its budget."""
         self.costs: dict[str, float] = {}
         """By subject."""
+        self._paid_norm_factors: dict[str, int] = {}
         self._refusal_counts: Counter[str] = Counter()
         self._max_refusal_count = (
             MAX_REFUSALS_WITH_GUARANTEE if descriptor.guarantee else MAX_REFUSALS_PER_CREDENTIAL
@@ -63,15 +63,21 @@ class RoundLedger:
         for envelope in envelopes:
             self.envelopes[envelope.envelope_digest] = envelope
             self.envelope_counts[envelope.subject] += 1
-            self.costs.setdefault(envelope.subject, envelope.cost)
+            self.costs[envelope.subject] = max(envelope.cost, self.costs.get(envelope.subject, 0.0))
+            if not self.is_paid(envelope):
+                self._paid_norm_factors[envelope.subject] = envelope.header.norm_factor
             self._refusal_counts[envelope.subject] += envelope.verdict != "accepted"
+
+    def is_paid(self, envelope: CheckedEnvelope) -> bool:
+        """Return whether the subject has a recorded envelope of at least this norm."""
+        return envelope.header.norm_factor <= self._paid_norm_factors.get(envelope.subject, -1)
 
     def admit_envelope(
         self, envelope: CheckedEnvelope | None, charged_subjects: Container[str]
     ) -> CheckResult:
         """Record `envelope` if it is new. The result may be sent once the new envelopes are durable.
 
-        A subject's first envelope is refused unless the subject is in `charged_subjects`.
+        It is refused unless it is_paid, or its subject is in `charged_subjects`.
         """
         if envelope is None:
             return CheckResult("envelope")
@@ -82,7 +88,7 @@ class RoundLedger:
                 or self._refusal_counts[envelope.subject] >= self._max_refusal_count
             ):
                 return CheckResult("repeated")
-            if not envelope_count and envelope.subject not in charged_subjects:
+            if not self.is_paid(envelope) and envelope.subject not in charged_subjects:
                 return CheckResult("budget")
             self.add_envelopes([envelope])
         recorded = self.envelopes[envelope.envelope_digest]
@@ -103,6 +109,7 @@ class RoundLedger:
                 item,
                 digest=envelope.update_digest,
                 stripe_count=header.stripe_count,
+                norm_factor=header.norm_factor,
                 step_count=header.count_allowed_steps(self._descriptor),
             ):
                 raise ConflictError(f"update {item.digest} differs from its envelope")

@@ -6,14 +6,13 @@ An entry's digest follows from the job's stored state, so that every copy of tha
 import asyncio
 import contextlib
 import functools
-import itertools
 from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from fedlap.aggregation.accounting import add_round, compute_round_cost
+from fedlap.aggregation.accounting import add_round, compute_job_cost
 from fedlap.key_holder.charge_runs import CHUNK_ROW_COUNT, Charges, create_charges, join_charges
 from fedlap.key_holder.cost_ledger import BlobReader, EntryBatch
 from fedlap.protocol.encoding import decode_message
@@ -158,10 +157,13 @@ async def _iterate_job_charges(
     if descriptor is not None:
         last_round = min(job.released_round + descriptor.open_round_count, descriptor.spec.rounds)
         for subject, numbers in open_rounds.items():
-            open_costs[subject], rounds = spendings.get(subject, (0.0, ()))
-            for number in itertools.chain(numbers, range(job.released_round + 1, last_round + 1)):
-                open_costs[subject] += compute_round_cost(descriptor, rounds, number)
-                rounds = add_round(rounds, number)
+            cost, rounds = spendings.get(subject, (0.0, ()))
+            numbers.update(range(job.released_round + 1, last_round + 1))
+            paid_cost, final_cost = (
+                compute_job_cost(descriptor, ranges, descriptor.spec.rounds)
+                for ranges in (rounds, functools.reduce(add_round, numbers, rounds))
+            )
+            open_costs[subject] = cost + final_cost - paid_cost
     charges = await asyncio.to_thread(join_charges, [create_charges(open_costs, entry_index), *parts])
     parts.clear()
     _, latest_indexes = await asyncio.to_thread(lambda: np.unique(charges["subject"], return_index=True))

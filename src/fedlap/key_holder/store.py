@@ -1,7 +1,7 @@
 """The leader's access to the replicated state, and to the blobs that it names. Calls must not overlap."""
 
 import secrets
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -145,8 +145,10 @@ class KeyHolderStore:
         """Return the verdicts once they are durable."""
         job = await self.open_round(job, round_number)
         ledger = await self._load_ledger(job, round_number)
-        subjects = {item.subject for item in envelopes if item and item.subject not in ledger.envelope_counts}
-        costs = await self._compute_charges(job, round_number, subjects)
+        unpaid = (item for item in envelopes if item and not ledger.is_paid(item))
+        # Of a subject's envelopes, the one with the largest norm comes last.
+        norm_factors = dict(sorted((item.subject, item.header.norm_factor) for item in unpaid))
+        costs = await self._compute_charges(job, round_number, norm_factors)
         recorded_count = len(ledger.envelopes)
         results = [
             ledger.admit_envelope(item and replace(item, cost=costs.get(item.subject, 0.0)), costs)
@@ -220,12 +222,12 @@ class KeyHolderStore:
         return self._ledgers[record.tag_key]
 
     async def _compute_charges(
-        self, job: JobKeyRecord, round_number: int, subjects: Collection[str]
+        self, job: JobKeyRecord, round_number: int, norm_factors: Mapping[str, int]
     ) -> dict[str, float]:
-        """Return the round's cost for those of `subjects` that can pay it."""
+        """Return the round's cost for the subjects that can pay for their `norm_factors`."""
         descriptor = await self._cache.load_descriptor(job)
         if (guarantee := descriptor.guarantee) is None:
-            return dict.fromkeys(subjects, 0.0)
+            return dict.fromkeys(norm_factors, 0.0)
         epsilons = {guarantee.account: guarantee.epsilon, None: self._total_epsilon}
         key = job.get_round_key(round_number)
-        return await self.budgets.compute_charges(self.state, descriptor, key, subjects, epsilons)
+        return await self.budgets.compute_charges(self.state, descriptor, key, norm_factors, epsilons)

@@ -154,6 +154,11 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             raise InvalidInputError(f"job {self.job_id} does not use secure aggregation")
         return self.masking
 
+    def get_guarantee(self) -> FormalGuarantee:
+        if (guarantee := self.guarantee) is None:
+            raise InvalidInputError(f"job {self.job_id} has no privacy guarantee")
+        return guarantee
+
     @property
     def is_retired(self) -> bool:
         """A job of an earlier format does not run. Its versions can be exported and continued."""
@@ -202,6 +207,11 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def open_round_count(self) -> int:
         return 2 if self.spec.overlap else 1
+
+    @property
+    def sum_divisor(self) -> float:
+        """Under a guarantee it is the same in all rounds, because only then does the noise cancel."""
+        return self.spec.clients_per_round * self.get_guarantee().mean_norm
 
     @property
     def max_cohort_size(self) -> int:

@@ -8,6 +8,7 @@ import msgspec
 from fedlap.protocol.encoding import Count, Digest, Identifier, compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import FULL_NORM_FACTOR
 
 
 class Change(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -55,6 +56,7 @@ class Contribution(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     """For a masked update: the digest of its header and envelope."""
     stripe_count: int = 0
     """For a masked update: the leading stripes that it holds."""
+    norm_factor: int = FULL_NORM_FACTOR
 
 
 class ContributorList(msgspec.Struct, frozen=True, kw_only=True):

@@ -16,7 +16,10 @@ DEFAULT_EPSILON = 8.0
 MAX_EPSILON = 100.0
 DEMO_MIN_SUM_SIZE = 2
 DEFAULT_MIN_SUM_SIZE = 100
-REPORTED_ROUND_COUNT = 5
+REPORTED_ROUND_COUNT = 2
+"""No more rounds are open at once."""
+FULL_NORM_FACTOR = 2**16
+"""The norm_factor of an update with the job's largest norm."""
 PLAIN_PRIVACY = "Plain updates: aggregators can read each client's update. No noise, and no formal guarantee."
 OPERATOR_KEYS_WARNING = (
     "The operator holds the key holders' keys, so it can read every update: "
@@ -104,7 +107,15 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     noise_correlation: Annotated[float, msgspec.Meta(ge=0, le=0.99)] = 0.0
     """The share of a pass's noise that the block's next pass cancels. See aggregation/noise.py."""
     statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.5)] = 0.5
-    """The part of an update's cost that pays for its statistics."""
+    """The statistics' part of the cost of an update with the full norm, in a new block."""
+    budget_per_round: Annotated[float, msgspec.Meta(ge=1e-12, le=1e4)] = 1.0
+    """A client takes part in one round per this much of its budget. See aggregation/allowance.py."""
+    spending_exponent: Annotated[float, msgspec.Meta(ge=1, le=100)] = 1.0
+    """With 1, all rounds of a client cost the same. With more, its first ones get larger norms."""
+    mean_norm: Annotated[float, msgspec.Meta(ge=1e-3, le=1)] = 1.0
+    """The expected norm of an update, over the largest one."""
+    mean_rounds: Annotated[float, msgspec.Meta(ge=1, le=1e4)] = 1.0
+    """The expected rounds of a client that takes part."""
     fleet_size: Count = 0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     """The plan's estimates: the clients, and their mean cost per round."""
@@ -114,11 +125,14 @@ class BudgetReport(Message, frozen=True):
     """What a client tells the planner. It follows from its participation alone."""
 
     remaining_cost: _Cost
-    charged_count: Count = 0
-    last_charged_round: Count = 0
-    """Of the rounds that it has paid for in this job."""
-    next_costs: Annotated[tuple[_Cost, ...], msgspec.Meta(max_length=REPORTED_ROUND_COUNT)] = ()
-    """What each of the rounds after its manifest_version would cost by itself. A paid one costs 0."""
+    remaining_rounds: Count = 0
+    """The further rounds that it will pay for."""
+    paid_rounds: Annotated[tuple[Count, ...], msgspec.Meta(max_length=REPORTED_ROUND_COUNT)] = ()
+    """The latest rounds that it has paid for in this job."""
+
+    @property
+    def last_charged_round(self) -> int:
+        return max(self.paid_rounds, default=0)
 
 
 class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
@@ -130,7 +144,7 @@ class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
     max_level: Annotated[int, msgspec.Meta(ge=1, lt=2**24)]
     """Limit on the absolute value of one level."""
     clip_level: _Positive
-    """Limit on the RMS of the levels that one client sends."""
+    """Limit on the RMS of the levels of an update with FULL_NORM_FACTOR."""
     min_stripes: _StripeCount
     max_stripes: _StripeCount
     """The job trains this many leading stripes. A slow client sends fewer, down to min_stripes."""

@@ -72,6 +72,7 @@ class UpdateMasking(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of the frequencies of the first bytes after the envelope."""
     mask_bytes: bytes
     """The first check words, which are the mask itself."""
+    norm_factor: int = 2**16
 
 
 class UpdateCreated(JobRecord, frozen=True):

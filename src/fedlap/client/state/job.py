@@ -367,9 +367,9 @@ class JobState:
         if training.reference_blocks is not None and reason != "corrupt_model":
             self._evaluations.record_losses(assignment.round, result.held_out_losses)
         if reason is None:
-            self.privacy.charge_round(assignment.round)
             encoding.metadata = dataclasses.replace(
                 training.metadata,
+                norm_factor=self.privacy.charge_round(assignment.round),
                 credential=self.privacy.credential,
                 width=self.pacer.choose_width(
                     assignment.block,

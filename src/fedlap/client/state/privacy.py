@@ -5,18 +5,14 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import (
-    add_round,
-    compute_max_cost,
-    compute_round_cost,
-    create_budget_report,
-)
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.policy import find_policy_violation
 from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.privacy import BudgetReport, Enrolment
+from fedlap.protocol.privacy import FULL_NORM_FACTOR, BudgetReport, Enrolment
 from fedlap.security.tokens import read_unverified_claims
 
 
@@ -75,38 +71,41 @@ class PrivacyAccount:
 
     def can_afford(self, round_number: int, pending_rounds: Iterable[int] = ()) -> bool:
         """`pending_rounds` are trained, and will be charged first."""
-        if self._charges is None:
+        if (allowance := self._get_allowance()) is None:
             return True
-        cost, rounds = 0.0, self._charges.rounds
-        for number in (*pending_rounds, round_number):
-            cost, rounds = cost + compute_round_cost(self._job, rounds, number), add_round(rounds, number)
-        return cost <= max(self._remaining_cost, 0.0) and round_number not in self._refused_rounds
+        rounds = (*pending_rounds, round_number)
+        return round_number not in self._refused_rounds and allowance.can_afford(rounds)
 
     def find_exhaustion(self) -> str | None:
-        """Return why the client can afford no further round of this job, not even one of a new block."""
-        if self._charges is None or compute_round_cost(self._job, (), 1) <= self._remaining_cost:
+        """Return why the client can afford no further round of this job."""
+        if (allowance := self._get_allowance()) is None or allowance.count_remaining_rounds():
             return None
         return f"another update would exceed {self._limit_name}"
 
-    def charge_round(self, round_number: int) -> None:
-        if (charges := self._charges) is None:
-            return
-        cost = compute_round_cost(self._job, charges.rounds, round_number)
-        self._remaining_cost -= cost
-        self._charges = replace(
-            charges, cost=charges.cost + cost, rounds=add_round(charges.rounds, round_number)
-        )
+    def charge_round(self, round_number: int) -> int:
+        """Return the norm_factor that the client has paid for. can_afford must hold."""
+        if (charges := self._charges) is None or (allowance := self._get_allowance()) is None:
+            return FULL_NORM_FACTOR
+        allowance, norm_factor = allowance.charge_round(round_number)
+        cost = allowance.round_costs[round_number] - charges.round_costs.get(round_number, 0.0)
+        self._remaining_cost = allowance.remaining_cost
+        self._charges = replace(charges, cost=charges.cost + cost, round_costs=dict(allowance.round_costs))
         jobs = self.ledger.jobs | {self._descriptor_digest: self._charges}
         self.ledger = PrivacyLedger(self.ledger.spent_cost + cost, jobs)
+        return norm_factor
 
     def record_budget_refusal(self, round_number: int) -> None:
         """The key holders have counted more than the ledger, which a reinstallation may have deleted."""
         self._remaining_cost, self._limit_name = 0.0, "the privacy budget, by the key holders' count"
         self._refused_rounds.add(round_number)
 
-    def create_report(self, manifest_version: int) -> BudgetReport | None:
-        if self._charges is None:
+    def create_report(self) -> BudgetReport | None:
+        if (allowance := self._get_allowance()) is None:
             return None
         # The planner takes a charged round for one that the client can deliver.
-        rounds = () if self._refused_rounds else self._charges.rounds
-        return create_budget_report(self._job, rounds, self._remaining_cost, manifest_version)
+        return BudgetReport(0.0) if self._refused_rounds else allowance.create_report()
+
+    def _get_allowance(self) -> Allowance | None:
+        if self._charges is None:
+            return None
+        return Allowance(self._job, self._remaining_cost, self._charges.round_costs)

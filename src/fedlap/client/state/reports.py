@@ -35,7 +35,7 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
         is_credential_refused=job.credential_retry_at > -math.inf,
         is_invited=is_invited,
         contributed_rounds=job.contributed_rounds,
-        budget=job.privacy.create_report(chain.latest_version),
+        budget=job.privacy.create_report(),
         pace=pacer.pace,
         finished_pace=pacer.finished_pace,
         upload_bytes_per_second=pacer.upload_rate.bytes_per_second,

@@ -4,13 +4,10 @@ A client is *measured* once it has loaded the model and reported its budget, or 
 The others are assumed to be like the measured ones were at first. See journal/privacy-budget.md.
 """
 
-import bisect
-import itertools
 import math
 from collections import Counter
 from collections.abc import Sequence
 
-from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.aggregation.budget import USABLE_BUDGET_SHARE
 from fedlap.aggregation.fleet_sample import ClientSample, FleetSample, is_unable_to_train
 from fedlap.coordinator.state.service_state import Cohort
@@ -20,40 +17,17 @@ from fedlap.protocol.privacy import BudgetReport
 
 # The unmeasured clients count with a mean that is this many standard errors below that of the measured ones.
 _DEVIATION_COUNT = 2.0
-# Relative. It covers the rounding error of two sums of equal costs.
-_COST_TOLERANCE = 1e-6
 
 
-def _count_usable_rounds(affordable_count: int, round_count: int, block_count: int) -> float:
+def _count_usable_rounds(affordable_count: int, round_count: int) -> float:
     """Return a client's share of `round_count` equal cohorts, if it can pay for `affordable_count` rounds."""
-    if affordable_count >= round_count:
-        return round_count
-    # A repeat of a block costs more, so the block with the most passes runs out of clients first.
-    pass_share = math.ceil(affordable_count / block_count) / math.ceil(round_count / block_count)
-    return min(USABLE_BUDGET_SHARE * affordable_count, pass_share * round_count)
-
-
-def _compute_scattered_costs(stay_costs: Sequence[float]) -> list[float]:
-    """Return by n the mean cost of n random rounds of the job, or of n consecutive ones if that is more.
-
-    Consecutive rounds repeat no block within a pass, but those of a client that leaves and returns do.
-    """
-    if (round_count := len(stay_costs) - 1) < 2:
-        return list(stay_costs)
-    first_cost = stay_costs[1]
-    pair_cost = (stay_costs[-1] - round_count * first_cost) / math.comb(round_count, 2)
-    return [max(cost, n * first_cost + math.comb(n, 2) * pair_cost) for n, cost in enumerate(stay_costs)]
+    return round_count if affordable_count >= round_count else USABLE_BUDGET_SHARE * affordable_count
 
 
 class BudgetSupply:
     def __init__(self, job: JobDescriptor, fleet: FleetSample) -> None:
         self._job = job
         self._fleet = fleet
-        numbers = range(1, job.spec.rounds + 1) if job.guarantee else ()
-        costs = (compute_round_cost(job, ((1, number - 1),), number) for number in numbers)
-        self._stay_costs = list(itertools.accumulate(costs, initial=0.0))
-        """By the number of consecutive rounds."""
-        self._scattered_costs = _compute_scattered_costs(self._stay_costs)
         self.read_sample()
 
     def read_sample(self) -> None:
@@ -136,23 +110,15 @@ class BudgetSupply:
             client_counts[max(affordable_count - unpaid_count, 0)] += measured.weight
         version = min((cohort.round - 1 for cohort in open_cohorts), default=0)
         client_count = self._known_count + self._predict_arrivals(round_count, version)
-        share = self._compute_scattered_share()
-        limit = share * self._estimate_update_count(client_counts, round_count, client_count) / round_count
+        limit = self._estimate_update_count(client_counts, round_count, client_count) / round_count
         job = self._job
         if job.spec.fleet_size is not None or version > 0:
             return limit
         # The first cohorts precede any rate of arrivals. They spend only the surplus of describe_shortage.
         client_count = max(self._known_count, self._fleet.count_able_clients())
-        update_count = share * self._estimate_update_count(client_counts, round_count, client_count)
+        update_count = self._estimate_update_count(client_counts, round_count, client_count)
         surplus_count = update_count - round_count * job.min_updates
         return min(limit, job.min_updates + surplus_count / (job.open_round_count + 1))
-
-    def _compute_scattered_share(self) -> float:
-        """Return the scattered rounds that the largest budget pays for, over the consecutive ones."""
-        if (stay_count := max(self._initial_client_counts, default=0)) == 0:
-            return 1.0
-        max_cost = self._stay_costs[stay_count] * (1 + _COST_TOLERANCE)
-        return (bisect.bisect_right(self._scattered_costs, max_cost) - 1) / stay_count
 
     def _estimate_update_count(
         self, client_counts: Counter[int], round_count: int, client_count: float, loading_count: int = 0
@@ -174,9 +140,8 @@ class BudgetSupply:
         return self._sum_updates(client_counts, round_count) + unmeasured_count * mean_count
 
     def _sum_updates(self, client_counts: Counter[int], round_count: int, exponent: int = 1) -> float:
-        block_count = len(self._job.layout.blocks)
         return sum(
-            count * math.pow(_count_usable_rounds(key, round_count, block_count), exponent)
+            count * math.pow(_count_usable_rounds(key, round_count), exponent)
             for key, count in client_counts.items()
         )
 
@@ -195,12 +160,7 @@ class BudgetSupply:
         return min(arrival_count * round_count / window_rounds, max_count)
 
     def _count_affordable_rounds(self, budget: BudgetReport | None) -> int:
-        """Assume consecutive rounds."""
-        if budget is None:
-            return 0
-        charged_count = min(budget.charged_count, len(self._stay_costs) - 1)
-        max_cost = self._stay_costs[charged_count] + budget.remaining_cost
-        return bisect.bisect_right(self._stay_costs, max_cost) - 1 - charged_count
+        return min(budget.remaining_rounds, self._job.spec.rounds) if budget else 0
 
     def _get_measured_clients(self) -> ClientSample:
         sample = self._fleet.measured.get(self._job.job_id) if self._job.guarantee else None

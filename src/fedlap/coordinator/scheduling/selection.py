@@ -8,7 +8,6 @@ import math
 from collections.abc import Collection, Iterable, Sequence
 from statistics import median
 
-from fedlap.aggregation.accounting import compute_round_cost
 from fedlap.aggregation.tenure import (
     NEW_CLIENT_CATCH_UP_RATIO,
     RETURNING_CLIENT_CATCH_UP_RATIO,
@@ -64,17 +63,10 @@ class CatchUpBudget:
 
 
 def can_afford(job: JobDescriptor, check_in: CheckIn, rounds: Iterable[int]) -> bool:
-    """Return whether the privacy budget that a client has reported pays for `rounds`.
-
-    A round whose cost it has not reported counts with the lowest possible one.
-    """
+    """Return whether the privacy budget that a client has reported pays for `rounds`."""
     if (budget := check_in.budget) is None or job.guarantee is None:
         return True
-    costs, min_cost = (
-        dict(enumerate(budget.next_costs, check_in.manifest_version + 1)),
-        compute_round_cost(job, (), 1),
-    )
-    return sum(costs.get(number, min_cost) for number in rounds) <= budget.remaining_cost
+    return sum(number not in budget.paid_rounds for number in rounds) <= budget.remaining_rounds
 
 
 def compute_budget_lead(job: JobDescriptor, number: int) -> int:

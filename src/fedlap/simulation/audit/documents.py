@@ -32,6 +32,8 @@ class GuaranteeDocument(msgspec.Struct, frozen=True):
     account: str
     noise_correlation: float
     statistics_share: float
+    budget_per_round: float = 1.0
+    mean_norm: float = 1.0
 
 
 class MaskingDocument(msgspec.Struct, frozen=True):

@@ -99,6 +99,16 @@ def compute_deviations(masking: MaskingDocument, order: UploadOrder) -> tuple[fl
     )
 
 
+def get_divisor(job: JobDocument) -> float:
+    assert job.guarantee is not None
+    return job.spec.clients_per_round * job.guarantee.mean_norm
+
+
+def get_norm_share(update: UpdateCreated) -> float:
+    """Return the stated norm of `update`, over the job's largest one."""
+    return update.masking.norm_factor / 2**16 if update.masking else 1.0
+
+
 def compute_mean(
     job: JobDocument, order: UploadOrder, sums: NDArray[np.int64], update_counts: NDArray[np.int64]
 ) -> NDArray[np.float32]:
@@ -109,6 +119,6 @@ def compute_mean(
     square = masking.guarantee.noise_correlation**2 if masking.guarantee else 0.0
     deviation = max(value_deviation * math.sqrt((1 + square) / (1 - square)), statistics_deviation)
     limits = np.float32(update_counts * masking.max_level + math.ceil(_MAX_NOISE_DEVIATIONS * deviation))
-    divisors = job.spec.clients_per_round if masking.guarantee else np.maximum(update_counts, 1)
+    divisors = get_divisor(job) if masking.guarantee else np.maximum(update_counts, 1)
     levels = centre_residues(sums, masking.ring_bits).astype(np.float32).clip(-limits, limits)
     return np.asarray(levels * np.float32(masking.scale / divisors), np.float32)

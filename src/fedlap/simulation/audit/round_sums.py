@@ -5,6 +5,7 @@ the digest that was sent. A real update is read from its stored payload.
 """
 
 import itertools
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -51,9 +52,11 @@ class RoundSums:
     mask_sums: NDArray[np.uint32]
     """Of the leading sums, and then of those of `sums`."""
     exact_mean: NDArray[np.float64]
-    """Of the updates before their encoding: the values of the error chunks."""
+    """Of the updates before their encoding: the values of the error chunks.
+
+    Under a guarantee each has its stated norm over all stripes, and their sum has the job's divisor."""
     mean_square: float = 0.0
-    """Of the values of one update, there."""
+    """Of the values of one update, there, on the scale of exact_mean."""
     findings: list[Violation] = field(default_factory=list)
 
 
@@ -64,7 +67,6 @@ class _RoundAdder:
         self._padding = np.flatnonzero(indices >= source.parameter_count)
         error_words = self._order.list_words(self._order.error_chunks)
         self._is_error_value = self._order.find_indices(error_words) < source.parameter_count
-        self._error_sums = np.zeros(error_words.size, np.float32)
         self.result = RoundSums(
             np.zeros(indices.size, np.int64),
             np.zeros(masking.FIRST_VALUE_SUM + indices.size, np.uint32),
@@ -73,28 +75,32 @@ class _RoundAdder:
 
     def add_updates(self) -> None:
         source, result = self._source, self.result
-        weights = [1 if update.masking else update.weight for update in source.updates]
-        total_weight = sum(weights)
-        for update, weight in zip(source.updates, weights, strict=True):
+        total_weight = sum(1 if update.masking else update.weight for update in source.updates)
+        for update in source.updates:
             payload = None
             if update.seed is not None:
                 chunks = self._generate_chunks(update)
                 values = np.concatenate([chunks[chunk] for chunk in self._order.error_chunks])
-                self._error_sums += values * np.float32(weight / total_weight)
+                values = values[self._is_error_value]
             elif (payload := _read_payload(source, update)) is not None:
                 chunks = {}
                 values = np.fromfile(get_sample_path(source.payload_directory / update.digest), np.float32)
-                result.exact_mean += values * np.float32(weight / total_weight)
             else:
                 result.findings.append(
                     Violation(MISSING_EVIDENCE, f"{_describe_payload(update)} was not kept")
                 )
                 return
-            result.mean_square += (
-                float(np.einsum("i,i", values, values)) / result.exact_mean.size / len(weights)
-            )
+            mean_square = float(np.einsum("i,i", values, values)) / values.size
+            if (parameters := source.job.masking) and parameters.guarantee:
+                rms = masking.get_norm_share(update) * parameters.clip_level * parameters.scale
+                rms /= masking.get_divisor(source.job)
+                factor = rms / math.sqrt(mean_square or 1)
+                result.mean_square = (math.sqrt(result.mean_square) + rms) ** 2
+            else:
+                factor = (1 if update.masking else update.weight) / total_weight
+                result.mean_square += mean_square / len(source.updates)
+            result.exact_mean += values * np.float32(factor)
             (self._add_masked_update if update.masking else self._add_plain_update)(update, chunks, payload)
-        result.exact_mean += self._error_sums[self._is_error_value]
 
     def _generate_chunks(self, update: UpdateCreated) -> dict[int, NDArray[np.float32]]:
         recipe = synthetic.restore_recipe(update, self._order.word_count, self._source.job.spec.local_steps)
@@ -128,7 +134,8 @@ class _RoundAdder:
                 result.sums[part] += levels.astype(np.int32)
                 value_masks[part] += masks
                 square_sum += float(np.einsum("i,i", levels, levels))
-        if square_sum > parameters.clip_level**2 * self._order.value_count * (1 + _NORM_TOLERANCE):
+        max_rms = masking.get_norm_share(update) * parameters.clip_level
+        if square_sum > max_rms**2 * self._order.value_count * (1 + _NORM_TOLERANCE):
             result.findings.append(Violation("P6", f"{_describe_payload(update)} exceeds the clipping norm"))
 
     def _add_plain_update(

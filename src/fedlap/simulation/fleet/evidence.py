@@ -30,6 +30,7 @@ class Encoding:
                 encoder.levels_per_unit,
                 compute_chi_squared(bytes(leading_bytes[:SAMPLE_STOP])),
                 bytes(leading_bytes[get_sum_offset(0, encoder.header.ring_bits) :][:_MASK_BYTE_COUNT]),
+                encoder.header.norm_factor,
             )
 
 
