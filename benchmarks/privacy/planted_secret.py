@@ -17,11 +17,10 @@ from pathlib import Path
 from statistics import NormalDist
 
 import numpy as np
-import torch
 
 from benchmarks.quality.parties import Parties, open_mask_seed, run_range_check
 from benchmarks.quality.server import DEFAULT_MODEL, Dialogues, Server, write_chats
-from benchmarks.quality.workers import Worker, WorkerPool, create_working_copy
+from benchmarks.quality.workers import Worker, WorkerPool
 from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
 from fedlap.aggregation.keystream import sample_words
 from fedlap.aggregation.masked_format import (
@@ -61,12 +60,11 @@ def iterate_affordable_rounds(job):
 
 def compute_updates(job, block, gradients):
     """Return the update for each summed gradient, by the shipped trainer's rule for heavy noise."""
-    working_copy, updates = create_working_copy(job, block), []
+    updates = []
     for gradient in gradients:
-        rule = GradientRoot(job, block, working_copy)
-        working_copy.gradient.copy_(torch.from_numpy(gradient))
-        rule.apply_gradient(1.0)
-        updates.append(rule.compute_update().numpy())
+        rule = GradientRoot(job, block, np.zeros_like(gradient, np.float32))
+        rule.apply_gradient(gradient, 1.0)
+        updates.append(rule.compute_update())
     return np.array(updates)
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import math
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
@@ -21,15 +20,9 @@ from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS
 from fedlap.training.memorisation import MemorisationGuard
 from fedlap.training.pytorch.causal_model import load_encoder
 from fedlap.training.pytorch.loss import compute_total_loss
-from fedlap.training.pytorch.working_copy import WorkingCopy
 from fedlap.training.trainer import ChatTrainer
 
 _worker = None
-
-
-def create_working_copy(job, block):
-    tensors = job.layout.blocks[block].tensors
-    return WorkingCopy({tensor.name: math.prod(tensor.shape) for tensor in tensors}, job.stripe_count)
 
 
 class Worker:
@@ -40,7 +33,9 @@ class Worker:
         self._trainer.load_model(job, directory, blocks.__getitem__)
         self._encoder = load_encoder(directory, job.spec.max_length)
         self._examples = list(self._encoder.encode_chats(read_chats(held_out_path)[share]))
-        self._baseline = record_baseline(self._trainer.model.module, self._encoder, GENERAL_PROMPTS[share])
+        self._baseline = record_baseline(
+            self._trainer.backend.model.module, self._encoder, GENERAL_PROMPTS[share]
+        )
         self._provisional_blocks = {}
 
     def write_block(self, block, bits):
@@ -49,18 +44,19 @@ class Worker:
 
     def compute_gradient(self, round_number, client, chats):
         """Return the summed gradient of all of `chats` for the round's trained values."""
-        working_copy = create_working_copy(self._job, self._job.get_block(round_number))
-        self._trainer.model.add_stored_values(working_copy, 1)
+        backend, block = self._trainer.backend, self._job.get_block(round_number)
         path = write_chats(self._directory / f"client{client}.jsonl", chats)
-        self._trainer.model.accumulate_gradients(
-            list(self._encoder.encode_chats(read_chats(path))), working_copy
+        examples, values = (
+            list(self._encoder.encode_chats(read_chats(path))),
+            backend.read_trained_values(block),
         )
-        return working_copy.gradient.numpy()
+        backend.accumulate_gradients(examples, block, values, gradient := np.zeros_like(values))
+        return gradient
 
     def evaluate_model(self):
         """Return the summed held-out loss and drift, each with its token count."""
-        divergences = torch.cat(compute_divergences(self._trainer.model.module, self._baseline))
-        loss_sum, target_count = compute_total_loss(self._trainer.model.module, self._examples)
+        divergences = torch.cat(compute_divergences(self._trainer.backend.model.module, self._baseline))
+        loss_sum, target_count = compute_total_loss(self._trainer.backend.model.module, self._examples)
         return loss_sum, target_count, divergences.sum().item(), len(divergences)
 
     def train_client(self, round_number, client, chats):

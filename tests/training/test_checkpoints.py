@@ -90,8 +90,9 @@ def compute_stored_gradients(model_class, directory, examples):
     """Return plain Transformers' gradients, in the names and shapes of the checkpoint."""
     model = model_class.from_pretrained(directory, dtype=torch.float32)
     for example in examples:
-        logits, targets = model(example.token_ids[None, :-1]).logits[0], example.target_positions
-        cross_entropy(logits[targets - 1], example.token_ids[targets], reduction="sum").backward()
+        token_ids = torch.tensor(example.token_ids)
+        logits, targets = model(token_ids[None, :-1]).logits[0], example.target_positions
+        cross_entropy(logits[targets - 1], token_ids[targets], reduction="sum").backward()
     for parameter in model.parameters():
         parameter.data = torch.zeros_like(parameter) if parameter.grad is None else parameter.grad
     model.save_pretrained(directory.parent / "gradients")

@@ -18,7 +18,6 @@ from fedlap.client.trainer import CallCancelledError
 from fedlap.operations.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.chats.files import read_chats
-from fedlap.training.encoding.examples import create_example
 from fedlap.training.pytorch.causal_model import load_encoder
 from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import CHATML_TEMPLATE, create_checkpoint, create_messages, create_tokenizer
@@ -123,13 +122,13 @@ def test_examples_equal_those_of_the_client_process_also_after_a_kill(tmp_path):
     previous_children = set(psutil.Process().children())
     job, trainer = load_private_trainer(tmp_path, "", "Hello " * 30)
     [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
-    expected_keys = [item.key for item in load_encoder(job.asset_directory, 64).encode_segment(chat, 0)]
-    assert [create_example(item).key for item in encoder.encode_windows(chat, 0)] == expected_keys != []
+    expected_keys = [item.key for item in load_encoder(job.asset_directory, 64).encode_windows(chat, 0)]
+    assert [item.key for item in encoder.encode_windows(chat, 0)] == expected_keys != []
 
     [child] = set(psutil.Process().children()) - previous_children
     child.kill()
 
-    assert [create_example(item).key for item in encoder.encode_windows(chat, 0)] == expected_keys
+    assert [item.key for item in encoder.encode_windows(chat, 0)] == expected_keys
 
 
 def test_chat_is_encoded_again_if_the_process_is_killed_while_it_works(tmp_path):
@@ -234,7 +233,7 @@ def test_cancelled_choice_of_the_held_out_chat_is_repeated(tmp_path):
 
 def test_error_of_the_model_fails_the_measurement(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
-    trainer.model.accumulate_gradients = mock.Mock(side_effect=MemoryError)
+    trainer.backend.accumulate_gradients = mock.Mock(side_effect=MemoryError)
 
     with pytest.raises(MemoryError):
         trainer.measure_steps()

@@ -4,7 +4,7 @@ import pytest
 
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.dataset import ClientDataset
-from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
 from fedlap.training.encoding.templates import ChatTemplate
 from tests.support.checkpoints import END_OF_TURN, create_messages, create_tokenizer
 
@@ -19,7 +19,7 @@ def write_replies(path, replies):
 
 
 def create_dataset(path, max_length=64):
-    return ClientDataset(ChatFile(path), ExampleEncoder(ChatTemplate(TOKENIZER), max_length))
+    return ClientDataset(ChatFile(path), ChatEncoder(ChatTemplate(TOKENIZER), max_length))
 
 
 def decode_reply(example):

@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 
 from fedlap.model.assets import DEFAULT_CHAT_TEMPLATE
 from fedlap.training.chats.formats import parse_chat
-from fedlap.training.encoding.chat_encoder import split_into_windows
-from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.encoding.examples import split_into_windows
 from fedlap.training.encoding.templates import ChatTemplate
 from tests.support.checkpoints import CHATML_TEMPLATE, END_OF_TURN, create_messages, create_tokenizer
 
@@ -24,7 +24,7 @@ def create_chat(*contents, line_number=1):
 
 
 def create_examples(tokenizer, chats, max_length):
-    encoder = ExampleEncoder(ChatTemplate(tokenizer), max_length)
+    encoder = ChatEncoder(ChatTemplate(tokenizer), max_length)
     examples = list(encoder.encode_chats(chats))
     encoder.skipped_replies.log_causes()
     return examples
@@ -132,7 +132,7 @@ def test_no_text_makes_a_template_raise_or_produce_an_invalid_token(statement, c
     )
     vocabulary_size = len(tokenizer)
     tokenizer.add_tokens(["<new>"])
-    encoder = ExampleEncoder(ChatTemplate(tokenizer), 64, vocabulary_size)
+    encoder = ChatEncoder(ChatTemplate(tokenizer), 64, vocabulary_size)
 
     examples = list(encoder.encode_chats([create_chat("369", "a"), create_chat("042", "b")]))
 

@@ -4,7 +4,6 @@ import time
 
 import numpy as np
 import pytest
-import torch
 
 from fedlap.client.trainer import StepTimes
 from fedlap.training.encoding.examples import Example
@@ -12,8 +11,10 @@ from tests.training.test_crafted_templates import ENDLESS_LOOP, load_private_tra
 
 
 def record_batches(trainer):
-    batches, accumulate_gradients = [], trainer.model.accumulate_gradients
-    trainer.model.accumulate_gradients = lambda *args: batches.append(args[0]) or accumulate_gradients(*args)
+    batches, accumulate_gradients = [], trainer.backend.accumulate_gradients
+    trainer.backend.accumulate_gradients = lambda *args: (
+        batches.append(args[0]) or accumulate_gradients(*args)
+    )
     return batches
 
 
@@ -75,7 +76,7 @@ def test_template_that_outlasts_a_step_does_not_cost_the_earlier_steps(tmp_path)
 
 @pytest.mark.parametrize("max_length", [8, 50, 199])
 def test_crops_of_a_long_example_cover_all_its_targets(max_length):
-    example, generator = Example(torch.arange(200), torch.arange(120, 200)), np.random.default_rng(0)
+    example, generator = Example(np.arange(200), np.arange(120, 200)), np.random.default_rng(0)
     crops = [example.crop_to_length(max_length, generator) for _ in range(300)]
 
     assert max(len(crop.token_ids) for crop in crops) == max_length

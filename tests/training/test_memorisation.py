@@ -41,16 +41,18 @@ def client(tmp_path, monkeypatch):
             state.trainer.finish_round()
         return state.step_factor
 
-    def compute_mean_loss(model, examples):
+    def compute_losses(model, examples):
         state.pass_count += 1
-        return state.losses[1]
+        return [state.losses[1] * len(example.target_positions) for example in examples]
 
     def accumulate_gradients(model, batch, working_copy):
         return [state.losses[0] * len(example.target_positions) for example in batch]
 
-    monkeypatch.setattr(StoredModel, "compute_mean_loss", compute_mean_loss)
+    monkeypatch.setattr(StoredModel, "compute_losses", compute_losses)
     monkeypatch.setattr(StoredModel, "accumulate_gradients", accumulate_gradients)
-    monkeypatch.setattr(AdamPath, "apply_gradient", lambda _, factor: setattr(state, "step_factor", factor))
+    monkeypatch.setattr(
+        AdamPath, "apply_gradient", lambda _, gradient, factor: setattr(state, "step_factor", factor)
+    )
     state.restart_trainer, state.train_rounds, state.step_factor = restart_trainer, train_rounds, None
     return state
 

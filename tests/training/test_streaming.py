@@ -46,7 +46,7 @@ def load_stored_model(directory, dtype=torch.float32):
 def create_batch():
     generator = torch.Generator().manual_seed(0)
     return [
-        Example(torch.randint(256, (length,), generator=generator), torch.arange(length // 2, length))
+        Example(torch.randint(256, (length,), generator=generator).numpy(), np.arange(length // 2, length))
         for length in (20, 90, 85, 88)
     ]
 
@@ -70,9 +70,9 @@ def test_the_loss_and_gradient_are_those_of_transformers(
     reference = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=dtype)
     expected_losses = []
     for example in batch:
-        labels = torch.full_like(example.token_ids, -100)
-        labels[example.target_positions] = example.token_ids[example.target_positions]
-        loss = reference(example.token_ids[None], labels=labels[None]).loss * len(example.target_positions)
+        labels = torch.full_like(token_ids := torch.tensor(example.token_ids), -100)
+        labels[example.target_positions] = token_ids[example.target_positions]
+        loss = reference(token_ids[None], labels=labels[None]).loss * len(example.target_positions)
         loss.backward()
         expected_losses.append(loss.item())
     parameters = {name: parameter for name, parameter in reference.named_parameters() if ".0." in name}
@@ -80,7 +80,7 @@ def test_the_loss_and_gradient_are_those_of_transformers(
 
     for _ in range(2):  # The second pass prefetches.
         working_copy = WorkingCopy({name: item.numel() for name, item in parameters.items()}, 256)
-        model.add_stored_values(working_copy, 1)
+        model.add_stored_values(working_copy)
         losses = model.accumulate_gradients(batch, working_copy)
         assert losses == pytest.approx(expected_losses, rel=tolerance)
         expected = torch.cat([item.grad.flatten() for item in parameters.values()])
@@ -127,7 +127,7 @@ def test_passes_within_the_activation_budget_trim_the_heap(tmp_path, monkeypatch
     model, trim_calls = load_stored_model(create_checkpoint(tmp_path)), []
     monkeypatch.setattr(heap, "_malloc_trim", trim_calls.append)
     monkeypatch.setattr(heap, "_MAX_GROWTH_BYTES", -np.inf)
-    model.compute_mean_loss(create_batch()[:1])
+    model.compute_losses(create_batch()[:1])
     assert len(trim_calls) == 1
 
     name = "model.layers.0.mlp.up_proj.weight"
@@ -185,7 +185,7 @@ def stored_job(tmp_path):
 
 
 def compute_loss(trainer):
-    return trainer.model.compute_mean_loss(create_batch())
+    return trainer._compute_mean_loss(create_batch())
 
 
 def test_base_plus_trained_values_give_the_losses_of_whole_blocks(stored_job):
@@ -236,7 +236,7 @@ def test_a_provisional_block_costs_only_its_changed_values(stored_job):
 def test_no_page_of_a_streamed_file_stays_resident(tmp_path):
     model = load_stored_model(create_checkpoint(tmp_path))
 
-    assert model.compute_mean_loss(create_batch()) > 0
+    assert min(model.compute_losses(create_batch())) > 0
 
     assert [item.rss for item in psutil.Process().memory_maps() if item.path.startswith(str(tmp_path))] == [0]
 
@@ -261,7 +261,7 @@ def test_native_bfloat16_is_used_on_arm_and_x86(monkeypatch, capabilities, expec
 @pytest.mark.parametrize("nan_bits", [0x7F81, 0xFFC1])
 def test_block_of_nan_is_read_back_exactly(tmp_path, monkeypatch, compute_dtype, nan_bits):
     """A resync would show an operator that crafts a reference whether the client has evaluated it."""
-    monkeypatch.setattr("fedlap.training.trainer.choose_compute_dtype", lambda dtype: compute_dtype)
+    monkeypatch.setattr("fedlap.training.pytorch.backend.choose_compute_dtype", lambda dtype: compute_dtype)
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
     job.load_trainer(trainer := ChatTrainer(write_chats(tmp_path / "chats.jsonl")))
     for bits in (np.full_like(job.blocks[0], nan_bits), job.blocks[0]):

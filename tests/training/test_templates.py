@@ -10,7 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedlap.training.chats.formats import parse_chat
-from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
 from fedlap.training.encoding.templates import ChatTemplate
 from tests.support.checkpoints import create_messages, create_tokenizer
 
@@ -70,7 +70,7 @@ TOOL = {"type": "function", "function": {"name": "get_timetable"}}
 def create_encoder(template, stop_tokens=("<end>",)):
     tokenizer = create_tokenizer(template)
     tokenizer.add_tokens(SPECIAL_TOKENS, special_tokens=True)
-    return ExampleEncoder(ChatTemplate(tokenizer, tokenizer.convert_tokens_to_ids(list(stop_tokens))), 4096)
+    return ChatEncoder(ChatTemplate(tokenizer, tokenizer.convert_tokens_to_ids(list(stop_tokens))), 4096)
 
 
 ENCODERS = {name: create_encoder(text, STOP_TOKENS.get(name, ["<end>"])) for name, text in TEMPLATES.items()}

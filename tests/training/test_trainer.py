@@ -103,7 +103,7 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
     model = transformers.AutoModelForCausalLM.from_pretrained(source, dtype=torch.float32)
     example = next(load_encoder(source, 64).encode_chats(read_chats(chat_path)))
     monkeypatch.setattr("fedlap.protocol.work.EXAMPLE_TOKENS", len(example.token_ids))
-    labels = example.token_ids.clone()
+    labels = torch.tensor(example.token_ids)
     labels[: example.target_positions[0]] = -100
     parameters = [model.get_parameter(tensor.name) for tensor in job.descriptor.layout.blocks[1].tensors]
     initial, optimiser, losses = (
@@ -138,7 +138,7 @@ def test_a_round_equals_its_update_rule_on_the_trained_values_with_masked_labels
 
     for _ in range(3):
         optimiser.zero_grad()
-        losses.append(model(example.token_ids[None], labels=labels[None]).loss)
+        losses.append(model(torch.tensor(example.token_ids[None]), labels=labels[None]).loss)
         (losses[-1] * len(example.target_positions)).backward()
         for parameter, mask in zip(
             parameters, masks.split([item.numel() for item in parameters]), strict=True
@@ -206,7 +206,7 @@ def test_the_checksum_reads_the_tensors_that_the_model_uses(tmp_path):
     trainer = ChatTrainer(write_chats(tmp_path / "chats.jsonl"))
     job.load_trainer(trainer)
 
-    trainer.model.module.model.layers[1].mlp.up_proj.weight[0, 0] += 1
+    trainer.backend.model.module.model.layers[1].mlp.up_proj.weight[0, 0] += 1
 
     assert (np.concatenate(list(trainer.read_block(1))) != job.blocks[1]).sum() == 1
 

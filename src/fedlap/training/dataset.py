@@ -9,7 +9,7 @@ import numpy as np
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.chats.held_out import list_held_out_replies
 from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
-from fedlap.training.encoding.examples import Example, create_example
+from fedlap.training.encoding.examples import Example
 from fedlap.training.encoding.isolated_encoder import IsolatedEncoder
 
 # At most 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
@@ -90,7 +90,7 @@ class ClientDataset:
             chat = replace(chat, reply_indexes=list_held_out_replies(chat))
             segment = int(generator.integers(len(chat.reply_indexes))) // SEGMENT_REPLY_COUNT
             if windows := self._encoder.encode_windows(chat, segment):
-                example = create_example(windows[generator.integers(len(windows))])
+                example = windows[generator.integers(len(windows))]
                 examples.append(example.crop_to_length(remaining_count, generator))
                 remaining_count -= len(examples[-1].token_ids)
         return examples
@@ -118,7 +118,7 @@ class ClientDataset:
             return example if self._chat_file.read_line(chat_row) else None
         if (chat := self._chat_file.read_chat(chat_row)) is None:
             return None
-        examples = list(map(create_example, self._encoder.encode_windows(chat, int(segment["segment"]))))
+        examples = self._encoder.encode_windows(chat, int(segment["segment"]))
         segment["example_count"] = count = len(examples)
         if not examples:
             return None

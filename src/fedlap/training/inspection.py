@@ -5,6 +5,7 @@ import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+import numpy as np
 import torch
 
 from fedlap.model.assets import GENERATION_CONFIG_FILE_NAME
@@ -14,7 +15,8 @@ from fedlap.protocol.errors import FedlapError, InvalidInputError, describe_erro
 from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.storage.scratch import open_scratch_directory
 from fedlap.training.chats.formats import Chat
-from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.encoding.examples import Example
 from fedlap.training.encoding.tokenizer import require_same_tokens
 from fedlap.training.pytorch.causal_model import (
     limit_max_length,
@@ -101,12 +103,12 @@ def _try_bfloat16(directory: Path, example: Example, tensors: Mapping[str, Tenso
     if all(tensor.dtype != torch.float16 for tensor in tensors.values()):
         model = StoredModel(directory, torch.bfloat16, tensors)
         length = limit_max_length(model.module.config, _BFLOAT16_TRIAL_LENGTH)
-        repeated = Example(example.token_ids.repeat(length)[:length], example.target_positions)
-        if not math.isfinite(model.compute_mean_loss([repeated])):
+        repeated = Example(np.resize(example.token_ids, length), example.target_positions)
+        if not math.isfinite(model.compute_losses([repeated])[0]):
             raise InvalidInputError("a trial pass in bfloat16 gave no finite loss")
 
 
-def _create_trial_example(model: StoredModel, encoder: ExampleEncoder) -> Example:
+def _create_trial_example(model: StoredModel, encoder: ChatEncoder) -> Example:
     """Return an example whose targets are in its first half."""
     examples = list(encoder.encode_chats([_TRIAL_CHAT]))
     if not examples:
@@ -117,7 +119,7 @@ def _create_trial_example(model: StoredModel, encoder: ExampleEncoder) -> Exampl
         raise InvalidInputError(
             f"the tokenizer produces id {token_id}, but the model has {row_count} embeddings"
         )
-    return Example(token_ids, torch.arange(1, len(token_ids) // 2 + 1))
+    return Example(token_ids, np.arange(1, len(token_ids) // 2 + 1))
 
 
 def _run_trial(
@@ -138,7 +140,7 @@ def _run_trial(
     if not (math.isfinite(expected_loss) and expected_gradient.isfinite().all() and expected_gradient.any()):
         raise InvalidInputError("a trial training step gave no finite loss and gradient")
     working_copy.gradient.zero_()
-    model.add_stored_values(working_copy, 1)
+    model.add_stored_values(working_copy)
     prefix = Example(example.token_ids[: len(example.target_positions) + 1], example.target_positions)
 
     loss, prefix_loss = model.accumulate_gradients([example, prefix], working_copy, memory_factor=0)
@@ -183,12 +185,11 @@ def _run_reference_pass(
                 f"the model ties {name} to {min(other_names)}, but the checkpoint stores both; "
                 "save it with save_pretrained()"
             )
+    token_ids = torch.from_numpy(example.token_ids)
     with model.collect_gradients(working_copy, parameters):
-        logits = model.module(input_ids=example.token_ids[None, :-1], use_cache=False).logits[0]
+        logits = model.module(input_ids=token_ids[None, :-1], use_cache=False).logits[0]
         targets = example.target_positions
-        loss = torch.nn.functional.cross_entropy(
-            logits[targets - 1], example.token_ids[targets], reduction="sum"
-        )
+        loss = torch.nn.functional.cross_entropy(logits[targets - 1], token_ids[targets], reduction="sum")
         if unused_layers:
             raise InvalidInputError(f"text does not pass through {stack}.{min(unused_layers)}")
         loss.backward()

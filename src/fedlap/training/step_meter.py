@@ -6,26 +6,28 @@ from collections import deque
 from collections.abc import Callable
 
 import numpy as np
-import torch
 
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import MIN_BUDGET_SHARE, count_step_tokens
-from fedlap.training.pytorch.loss import MAX_PASS_TOKENS
+from fedlap.training.backend import MAX_PASS_TOKENS
 
 MIN_STEP_TOKENS = 8
 # A step that starts at a round's end may be this many steps longer, so that a typical chat is not cut.
 _STEP_TOLERANCE = 1.0
 # Equal steps vary by about 15%, so their mean lies this far above the shorter of two.
 _MEAN_STEP_FACTOR = 1.1
-_BENCHMARK_SIZE, _BENCHMARK_PRODUCT_COUNT = 256, 24
+_BENCHMARK_SIZE, _BENCHMARK_PRODUCT_COUNT = 256, 4
 _BENCHMARK_HISTORY_LENGTH = 5
 
 
 def _time_benchmark() -> float:
     """Time about 10 ms of matrix products. They need no model, so any thread may run them."""
-    matrix = torch.ones(_BENCHMARK_SIZE, _BENCHMARK_SIZE, dtype=torch.float32)
-    return min(timeit.repeat(lambda: matrix @ matrix, number=_BENCHMARK_PRODUCT_COUNT, repeat=2))
+    matrix = np.ones((_BENCHMARK_SIZE, _BENCHMARK_SIZE), np.float32)
+    # Unlike matmul, einsum starts no BLAS threads, whose wait for a core would dominate the time.
+    return min(
+        timeit.repeat(lambda: np.einsum("ij,jk", matrix, matrix), number=_BENCHMARK_PRODUCT_COUNT, repeat=2)
+    )
 
 
 class StepMeter:

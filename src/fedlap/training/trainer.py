@@ -1,45 +1,37 @@
-"""The Trainer for Transformers language models and chat files."""
+"""The Trainer for chat files and language models, over any ModelBackend."""
 
 import contextlib
-import gc
 import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
 import numpy as np
-import torch
 
 from fedlap.client.revision import Revision
 from fedlap.client.trainer import BlockBits, CallCancelledError, ModelLoadError, RoundResult, StepTimes
-from fedlap.model.gguf.checkpoint import list_frozen_tensors
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_step_tokens
+from fedlap.training.backend import BlockReader, ModelBackend, Values
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.encoding.examples import Example
 from fedlap.training.encoding.isolated_encoder import IsolatedEncoder
 from fedlap.training.memorisation import MemorisationGuard
+from fedlap.training.pytorch.backend import PyTorchBackend
 from fedlap.training.pytorch.causal_model import (
-    choose_compute_dtype,
     list_eos_token_ids,
     load_encoder,
     read_generation_settings,
 )
-from fedlap.training.pytorch.stored_model import StoredModel, map_tensors, split_block
-from fedlap.training.pytorch.working_copy import WorkingCopy
 from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 
-# On a CPU the fused attention kernel is slower on short sequences; on long ones it saves memory.
-_MAX_EAGER_ATTENTION_LENGTHS = {torch.bfloat16: 512, torch.float32: 256}
-# A smaller activation budget under a guarantee compensates for the memory of the tokenizer's process.
-_PRIVATE_ACTIVATION_FACTOR = 0.8
 _MIN_DIVERGENCE_NATS = 2.0
 
 logger = logging.getLogger(__name__)
@@ -48,8 +40,8 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Round:
     block: int
-    working_copy: WorkingCopy
     update_rule: UpdateRule
+    gradient: Values
     generator: np.random.Generator
     get_held_out_loss: Callable[[], float | None]
     """Of the stored weights. It is computed at most once."""
@@ -58,14 +50,10 @@ class _Round:
 
 
 class ChatTrainer:
-    """Trains the job's stripes of one decoder layer at a time, on a chat file's assistant tokens.
-
-    Revisions and file mappings are not copied: their large tensors are read, and verified, at every use.
-    A method that reads a tensor which has changed since it was written raises IntegrityError.
-    """
+    """Trains the job's stripes of one decoder layer at a time, on a chat file's assistant tokens."""
 
     reads_revisions = True
-    model: StoredModel
+    backend: ModelBackend
     dataset: ClientDataset
     last_step_seconds = 0.0
     """Of the gradient and its update rule."""
@@ -87,11 +75,8 @@ class ChatTrainer:
         self._round: _Round | None = None
         self._isolated_encoder: IsolatedEncoder | None = None
 
-    def load_model(
-        self, job: JobDescriptor, asset_directory: Path, read_block: Callable[[int], BlockBits | Revision]
-    ) -> int:
+    def load_model(self, job: JobDescriptor, asset_directory: Path, read_block: BlockReader) -> int:
         self._job = job
-        self._block_dtype: torch.dtype = getattr(torch, job.layout.dtype)
         self.unload_model()
         try:
             encoder = load_encoder(asset_directory, job.spec.max_length)
@@ -100,7 +85,7 @@ class ChatTrainer:
                 self._isolated_encoder = IsolatedEncoder(
                     asset_directory, encoder.max_length, eos_token_ids, encoder.vocabulary_size
                 )
-            self._build_model(asset_directory, read_block)
+            self.backend = PyTorchBackend(job, asset_directory, read_block)
         except InvalidInputError as error:  # No chat has been read, so the operator may see the message.
             if error.__cause__ is None:
                 raise ModelLoadError(str(error)) from error
@@ -124,15 +109,12 @@ class ChatTrainer:
         return self._step_times
 
     def _time_synthetic_step(self, block: int, token_count: int) -> float:
-        vocabulary_size = len(self.model.module.get_input_embeddings().weight)
-        token_ids = torch.randint(vocabulary_size, (token_count,), generator=torch.Generator().manual_seed(0))
-        rows = token_ids.tensor_split(math.ceil(token_count / min(EXAMPLE_TOKENS, self._max_length)))
-        batch = [
-            Example(row, torch.arange(math.ceil((1 - TARGET_SHARE) * len(row)), len(row))) for row in rows
-        ]
+        token_ids = np.random.default_rng(0).integers(self.backend.vocabulary_size, size=token_count)
+        rows = np.array_split(token_ids, math.ceil(token_count / min(EXAMPLE_TOKENS, self._max_length)))
+        batch = [Example(row, np.arange(math.ceil((1 - TARGET_SHARE) * len(row)), len(row))) for row in rows]
         current, start_time = self._create_round(block, 0), time.monotonic()
-        self.model.accumulate_gradients(batch, current.working_copy)
-        current.update_rule.apply_gradient(1.0)
+        self._compute_gradient(current, batch)
+        current.update_rule.apply_gradient(current.gradient, 1.0)
         return time.monotonic() - start_time
 
     def set_step_timeout(self, timeout_seconds: float) -> None:
@@ -147,34 +129,19 @@ class ChatTrainer:
             self._isolated_encoder.cancel_event = event
 
     def interrupt_call(self) -> None:
-        """End a call that waits for the job's chat template. The model must then be loaded again."""
+        """End the running call as soon as possible. The model must then be loaded again."""
         if (encoder := self._isolated_encoder) is not None:
             encoder.close()
+        if (backend := vars(self).get("backend")) is not None:
+            backend.cancel()
 
     def unload_model(self) -> None:
         """Free the model's memory, and the disk space of the files that it maps."""
         self.interrupt_call()
         self._round = self._isolated_encoder = None
         vars(self).pop("dataset", None)  # The time to free its cache depends on the chats.
-        if vars(self).pop("model", None) is not None:
-            gc.collect()  # Its modules have reference cycles.
-
-    def _build_model(self, asset_directory: Path, read_block: Callable[[int], BlockBits | Revision]) -> None:
-        job = self._job
-        tensors = map_tensors(frozen_tensors := list_frozen_tensors(job.layout, asset_directory))
-        for block in range(len(job.layout.blocks)):
-            tensors |= split_block(job.layout.blocks[block], self._block_dtype, read_block(block))
-        compute_dtype = choose_compute_dtype(job.layout.dtype)
-        activation_factor = 1.0 if job.guarantee is None else _PRIVATE_ACTIVATION_FACTOR
-        self.model = StoredModel(asset_directory, compute_dtype, tensors, activation_factor=activation_factor)
-        if job.spec.max_length <= _MAX_EAGER_ATTENTION_LENGTHS[compute_dtype]:
-            self.model.module.set_attn_implementation("eager")
-        for tensor in (tensor for layout in job.layout.blocks for tensor in layout.tensors):
-            self.model.get_parameter(tensor.name)  # Refuses a block that the model does not use.
-        # A tile's first read sets its checksums, so it must precede the caller's verification of the assets.
-        for name in (tensor.name for tensor in frozen_tensors if tensor.source is not None):
-            for _ in self.model.iterate_bits(name, self._block_dtype):
-                pass
+        if (backend := vars(self).pop("backend", None)) is not None:
+            backend.close()
 
     def count_examples(self) -> int:
         """Return the number of usable examples in the chat file as it is now. Not during a round.
@@ -188,12 +155,10 @@ class ChatTrainer:
         return int(np.count_nonzero(self._chat_file.index["reply_count"]))
 
     def write_block(self, block: int, bits: BlockBits | Revision) -> None:
-        for name, tensor in split_block(self._job.layout.blocks[block], self._block_dtype, bits).items():
-            self.model.write_tensor(name, tensor)
+        self.backend.write_block(block, bits)
 
     def read_block(self, block: int) -> Iterator[BlockBits]:
-        for tensor in self._job.layout.blocks[block].tensors:
-            yield from self.model.iterate_bits(tensor.name, self._block_dtype)
+        return self.backend.read_block(block)
 
     def set_round_number(self, round_number: int) -> None:
         self._round_number, self._held_out_examples = round_number, None
@@ -205,12 +170,19 @@ class ChatTrainer:
         self._round = self._create_round(block, seed)
 
     def _create_round(self, block: int, seed: int) -> _Round:
-        element_counts = {item.name: math.prod(item.shape) for item in self._job.layout.blocks[block].tensors}
-        working_copy = WorkingCopy(element_counts, self._job.stripe_count)
-        self.model.add_stored_values(working_copy, 1)
-        update_rule = create_update_rule(self._job, block, self.model, working_copy)
-        return _Round(
-            block, working_copy, update_rule, np.random.default_rng(seed), cache(self.evaluate_held_out)
+        rule, generator = create_update_rule(self._job, block, self.backend), np.random.default_rng(seed)
+        return _Round(block, rule, np.empty_like(rule.values), generator, cache(self.evaluate_held_out))
+
+    def _compute_gradient(self, current: _Round, batch: Sequence[Example]) -> list[float]:
+        current.gradient.fill(0)
+        return self.backend.accumulate_gradients(
+            batch, current.block, current.update_rule.values, current.gradient
+        )
+
+    def _compute_mean_loss(self, examples: Sequence[Example]) -> float:
+        """Return the loss per target with the stored values."""
+        return sum(self.backend.compute_losses(examples)) / sum(
+            len(item.target_positions) for item in examples
         )
 
     def train_step(self) -> bool:
@@ -218,17 +190,17 @@ class ChatTrainer:
         assert current is not None
         if not (batch := self._draw_step(current)):
             return False
-        current.working_copy.gradient.zero_()
         start_time = time.monotonic()
         step_share = sum(len(example.token_ids) for example in batch) / count_step_tokens(self._job.spec)
         with self._hide_model_errors():
             # The loss is a sum, so every token weighs the same; both update rules ignore its scale.
-            losses = self.model.accumulate_gradients(batch, current.working_copy)
+            losses = self._compute_gradient(current, batch)
             current.loss_sums += zip(batch, losses, strict=True)
             current.update_rule.apply_gradient(
+                current.gradient,
                 step_share
                 if self._job.guarantee
-                else self._guard.record_step(batch, losses, current.get_held_out_loss)
+                else self._guard.record_step(batch, losses, current.get_held_out_loss),
             )
         self.last_step_seconds = time.monotonic() - start_time
         if self._step_deadline < math.inf:
@@ -266,7 +238,7 @@ class ChatTrainer:
         assert current is not None
         if self._job.guarantee is None:
             self._guard.save_counts()
-        delta = current.update_rule.compute_update().numpy()
+        delta = current.update_rule.compute_update()
         train_loss = None
         with self._hide_model_errors():
             train_loss = self._compute_train_loss(current.loss_sums) if current.loss_sums else None
@@ -285,7 +257,7 @@ class ChatTrainer:
             self._held_out_examples = self.dataset.draw_held_out_examples(EXAMPLE_TOKENS, self._round_number)
         loss = None
         with self._hide_model_errors():
-            loss = self.model.compute_mean_loss(self._held_out_examples) if self._held_out_examples else None
+            loss = self._compute_mean_loss(self._held_out_examples) if self._held_out_examples else None
         return loss
 
     @contextlib.contextmanager
@@ -307,6 +279,6 @@ class ChatTrainer:
         first_loss, last_loss = (losses[index] / len(examples[index].target_positions) for index in (0, -1))
         min_initial_loss = (last_loss - _MIN_DIVERGENCE_NATS) / self._job.spec.divergence_factor
         # The first comparison is free, but between two examples. The second confirms it on one.
-        if first_loss < min_initial_loss and self.model.compute_mean_loss(examples[-1:]) < min_initial_loss:
+        if first_loss < min_initial_loss and self._compute_mean_loss(examples[-1:]) < min_initial_loss:
             return math.inf
         return float(sum(losses) / sum(len(example.target_positions) for example in examples))

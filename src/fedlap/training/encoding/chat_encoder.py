@@ -3,47 +3,18 @@
 It does not import PyTorch, so that the tokenizer's process starts in about a second.
 """
 
-import bisect
 import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, NamedTuple
-
-import numpy as np
-from numpy.typing import NDArray
+from typing import Any
 
 from fedlap.training.chats.files import SkippedReplies
 from fedlap.training.chats.formats import SYSTEM_ROLES, Chat, Message
+from fedlap.training.encoding.examples import Example, split_into_windows
 from fedlap.training.encoding.templates import ChatTemplate, RenderedReply, UnsupportedReplyError
 
 SEGMENT_REPLY_COUNT = 16
 """A chat is tokenised in segments of this many replies, so that the cost is linear in its length."""
-
-
-class Window(NamedTuple):
-    token_ids: NDArray[np.int64]
-    target_positions: NDArray[np.int64]
-
-
-def split_into_windows(
-    token_ids: list[int], targets: list[int], max_length: int, bos_count: int = 0
-) -> Iterator[Window]:
-    """Cover the sorted `targets` with windows of at most `max_length` tokens.
-
-    A window gives its first target at least half of `max_length` as context, if the text has that
-    much. So a long prompt loses its beginning, and no reply is cut off. Every window starts with the
-    first `bos_count` tokens, without which a model such as Gemma predicts badly.
-    """
-    first_index = 0
-    while first_index < len(targets):
-        limit = max(targets[first_index] - max_length // 2, 0) + max_length
-        stop_index = bisect.bisect_left(targets, limit)
-        stop = targets[stop_index - 1] + 1
-        start = max(stop - max_length, 0)
-        kept_count = min(bos_count, targets[first_index] - start)
-        window = token_ids[:kept_count] + token_ids[start + kept_count : stop]
-        yield Window(np.array(window), np.array(targets[first_index:stop_index]) - start)
-        first_index = stop_index
 
 
 class ChatEncoder:
@@ -57,7 +28,13 @@ class ChatEncoder:
         """Return the number of leading tokens that the tokenizer puts before any text."""
         return len(list(itertools.takewhile(self._bos_token_ids.__contains__, token_ids)))
 
-    def encode_windows(self, chat: Chat, segment: int) -> list[Window]:
+    def encode_chats(self, chats: Iterable[Chat]) -> Iterator[Example]:
+        for chat in chats:
+            self.skipped_replies.record_chat(chat)
+            for segment in range(-(-len(chat.reply_indexes) // SEGMENT_REPLY_COUNT)):
+                yield from self.encode_windows(chat, segment)
+
+    def encode_windows(self, chat: Chat, segment: int) -> list[Example]:
         """Tokenise each reply after its own prompt. Replies share a sequence if that changes no prompt."""
         reply_indexes = chat.reply_indexes[segment * SEGMENT_REPLY_COUNT :][:SEGMENT_REPLY_COUNT]
         context = self._select_context(chat.messages, reply_indexes[0])

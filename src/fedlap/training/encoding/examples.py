@@ -1,27 +1,25 @@
-"""Token windows as the tensors that training and evaluation read."""
+"""Token windows that training and evaluation read."""
 
+import bisect
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
-import torch
-
-from fedlap.training.chats.formats import Chat
-from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder, Window, split_into_windows
+from numpy.typing import NDArray
 
 
 @dataclass(frozen=True, repr=False, eq=False)
 class Example:
-    token_ids: torch.Tensor
-    target_positions: torch.Tensor
+    token_ids: NDArray[np.int64]
+    target_positions: NDArray[np.int64]
     """Indexes of the tokens to predict. Never empty, and never 0."""
 
     @cached_property
     def key(self) -> bytes:
         """Identifies the example without retaining its text."""
-        return hashlib.sha256(torch.cat([self.token_ids, self.target_positions]).numpy().data).digest()[:16]
+        return hashlib.sha256(np.concatenate([self.token_ids, self.target_positions]).data).digest()[:16]
 
     def crop_to_length(self, max_length: int, generator: np.random.Generator) -> "Example":
         """Return a random one of the windows of `max_length` tokens that cover the targets."""
@@ -32,19 +30,25 @@ class Example:
                 self.token_ids.tolist(), self.target_positions.tolist(), max_length, bos_count=1
             )
         )
-        return create_example(windows[generator.integers(len(windows))])
+        return windows[generator.integers(len(windows))]
 
 
-def create_example(window: Window) -> Example:
-    return Example(*map(torch.tensor, window))
+def split_into_windows(
+    token_ids: list[int], targets: list[int], max_length: int, bos_count: int = 0
+) -> Iterator[Example]:
+    """Cover the sorted `targets` with windows of at most `max_length` tokens.
 
-
-class ExampleEncoder(ChatEncoder):
-    def encode_chats(self, chats: Iterable[Chat]) -> Iterator[Example]:
-        for chat in chats:
-            self.skipped_replies.record_chat(chat)
-            for segment in range(-(-len(chat.reply_indexes) // SEGMENT_REPLY_COUNT)):
-                yield from self.encode_segment(chat, segment)
-
-    def encode_segment(self, chat: Chat, segment: int) -> list[Example]:
-        return list(map(create_example, self.encode_windows(chat, segment)))
+    A window gives its first target at least half of `max_length` as context, if the text has that
+    much. So a long prompt loses its beginning, and no reply is cut off. Every window starts with the
+    first `bos_count` tokens, without which a model such as Gemma predicts badly.
+    """
+    first_index = 0
+    while first_index < len(targets):
+        limit = max(targets[first_index] - max_length // 2, 0) + max_length
+        stop_index = bisect.bisect_left(targets, limit)
+        stop = targets[stop_index - 1] + 1
+        start = max(stop - max_length, 0)
+        kept_count = min(bos_count, targets[first_index] - start)
+        window = token_ids[:kept_count] + token_ids[start + kept_count : stop]
+        yield Example(np.array(window), np.array(targets[first_index:stop_index]) - start)
+        first_index = stop_index

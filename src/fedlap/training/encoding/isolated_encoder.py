@@ -27,7 +27,8 @@ import psutil
 from fedlap.client.trainer import CallCancelledError
 from fedlap.training.chats.files import SkippedReplies
 from fedlap.training.chats.formats import Chat
-from fedlap.training.encoding.chat_encoder import ChatEncoder, Window
+from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.encoding.examples import Example
 from fedlap.training.encoding.templates import ChatTemplate
 from fedlap.training.encoding.tokenizer import load_tokenizer
 
@@ -81,7 +82,7 @@ class IsolatedEncoder:
         self._send_request(b"")
         return float(sum(psutil.Process(self._process.pid).cpu_times()[:2]))
 
-    def encode_windows(self, chat: Chat, segment: int) -> list[Window]:
+    def encode_windows(self, chat: Chat, segment: int) -> list[Example]:
         if self.cancel_event.is_set():
             raise CallCancelledError
         request = pickle.dumps((chat, segment))

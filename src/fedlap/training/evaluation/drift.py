@@ -6,7 +6,8 @@ from typing import Any
 
 import torch
 
-from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.encoding.examples import Example
 from fedlap.training.evaluation.generation import generate_replies
 from fedlap.training.pytorch.loss import compute_target_logits
 
@@ -41,7 +42,7 @@ def _merge_other_tokens(log_probabilities: torch.Tensor, token_ids: torch.Tensor
     return torch.cat([log_probabilities.gather(1, token_ids), remainder], 1)
 
 
-def record_baseline(model: Any, encoder: ExampleEncoder, prompts: Sequence[str]) -> Baseline:
+def record_baseline(model: Any, encoder: ChatEncoder, prompts: Sequence[str]) -> Baseline:
     """Generate the reply of `model` to each prompt, and keep its distribution at every token."""
     chats = ([{"role": "user", "content": text}, {"role": "assistant", "content": "Yes"}] for text in prompts)
     prompt_ids = [encoder.encode_last_reply(chat, {})[0] for chat in chats]

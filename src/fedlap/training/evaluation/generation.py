@@ -5,10 +5,12 @@ import itertools
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 
 from fedlap.protocol.errors import InvalidInputError, describe_error
-from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.encoding.examples import Example
 from fedlap.training.pytorch.causal_model import limit_max_length
 
 _MAX_REPLY_TOKENS = 48
@@ -29,7 +31,7 @@ def _generate_tokens(model: Any, **options: Any) -> Any:
         ) from error
 
 
-def generate_replies(model: Any, encoder: ExampleEncoder, prompts: Sequence[list[int]]) -> Iterator[Example]:
+def generate_replies(model: Any, encoder: ChatEncoder, prompts: Sequence[list[int]]) -> Iterator[Example]:
     """Yield each prompt with its reply, whose tokens are the targets. Long prompts are left-truncated."""
     stop_token_ids = encoder.template.stop_token_ids
     context_length = limit_max_length(model.config, _MAX_PROMPT_TOKENS + _MAX_REPLY_TOKENS)
@@ -56,8 +58,8 @@ def generate_replies(model: Any, encoder: ExampleEncoder, prompts: Sequence[list
         for prompt_ids, reply_ids in zip(batch, output_ids[:, input_ids.shape[1] :], strict=True):
             text_length = int((torch.isin(reply_ids, torch.tensor(stop_token_ids)).cumsum(0) == 0).sum())
             token_ids = torch.cat([prompt_ids, reply_ids[: text_length + 1]])
-            yield Example(token_ids, torch.arange(len(prompt_ids), len(token_ids)))
+            yield Example(token_ids.numpy(), np.arange(len(prompt_ids), len(token_ids)))
 
 
-def decode_reply(encoder: ExampleEncoder, token_ids: torch.Tensor | list[int]) -> str:
+def decode_reply(encoder: ChatEncoder, token_ids: list[int]) -> str:
     return str(encoder.template.tokenizer.decode(token_ids, skip_special_tokens=True)).strip()

@@ -15,7 +15,7 @@ from fedlap.model.provenance import PROVENANCE_FILE_NAME, read_provenance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chats.files import read_chats
 from fedlap.training.chats.formats import Chat
-from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
 from fedlap.training.encoding.templates import UnsupportedReplyError
 from fedlap.training.evaluation.drift import Baseline, compute_divergences, record_baseline
 from fedlap.training.evaluation.generation import decode_reply, generate_replies
@@ -53,7 +53,7 @@ class _SamplePrompt(NamedTuple):
     reference_ids: list[int]
 
 
-def _iterate_chat_prompts(encoder: ExampleEncoder, chats: Iterable[Chat]) -> Iterator[_SamplePrompt]:
+def _iterate_chat_prompts(encoder: ChatEncoder, chats: Iterable[Chat]) -> Iterator[_SamplePrompt]:
     """Yield the prompt of each chat's first reply, if the template supports it."""
     for chat in (chat for chat in chats if chat.reply_indexes):
         messages = chat.messages[: chat.reply_indexes[0] + 1]
@@ -75,14 +75,14 @@ def _measure_drift(model: Any, baseline: Baseline) -> tuple[float, list[_SampleP
 
 
 def _generate_samples(
-    model: Any, encoder: ExampleEncoder, prompts: Sequence[_SamplePrompt]
+    model: Any, encoder: ChatEncoder, prompts: Sequence[_SamplePrompt]
 ) -> list[SampleReply]:
     examples = generate_replies(model, encoder, [prompt.prompt_ids for prompt in prompts])
     return [
         SampleReply(
             prompt.text,
             decode_reply(encoder, prompt.reference_ids),
-            decode_reply(encoder, example.token_ids[example.target_positions]),
+            decode_reply(encoder, example.token_ids[example.target_positions].tolist()),
         )
         for prompt, example in zip(prompts, examples, strict=True)
     ]
@@ -94,7 +94,7 @@ def _apply_linear(weight: torch.Tensor, bias: torch.Tensor | None, inputs: torch
     return outputs if bias is None else outputs + bias
 
 
-def _load_model(model_directory: Path, max_length: int) -> tuple[ExampleEncoder, Any]:
+def _load_model(model_directory: Path, max_length: int) -> tuple[ChatEncoder, Any]:
     """Load in float32, so that results do not depend on the CPU's 16-bit support."""
     limit_threads_to_idle_cores()
     encoder = load_encoder(model_directory, max_length)

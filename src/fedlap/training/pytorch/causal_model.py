@@ -12,7 +12,7 @@ import transformers
 from fedlap.model.assets import GENERATION_CONFIG_FILE_NAME, read_json_object
 from fedlap.protocol.errors import InvalidInputError, describe_error
 from fedlap.protocol.layout import BlockDtype
-from fedlap.training.encoding.examples import ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
 from fedlap.training.encoding.templates import ChatTemplate
 from fedlap.training.encoding.tokenizer import load_tokenizer
 
@@ -93,14 +93,14 @@ def limit_max_length(config: Any, max_length: int) -> int:
     return min([max_length, *(length for length in lengths if isinstance(length, int) and length > 0)])
 
 
-def load_encoder(directory: Path, max_length: int) -> ExampleEncoder:
+def load_encoder(directory: Path, max_length: int) -> ChatEncoder:
     """Return the encoder for the tokenizer, chat template, stop tokens and context length in `directory`."""
     template = ChatTemplate(
         load_tokenizer(directory), list_eos_token_ids(read_generation_settings(directory))
     )
     config = load_config(directory)
     vocabulary_size = getattr(config.get_text_config(), "vocab_size", math.inf)
-    return ExampleEncoder(template, limit_max_length(config, max_length), vocabulary_size)
+    return ChatEncoder(template, limit_max_length(config, max_length), vocabulary_size)
 
 
 def load_causal_model(

@@ -2,16 +2,15 @@
 
 import contextlib
 import itertools
-import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 
+from fedlap.training.backend import MAX_PASS_TOKENS
 from fedlap.training.encoding.examples import Example
 
-# Matrix products reach their peak rate below this size; larger passes only need more memory.
-MAX_PASS_TOKENS = 512
 # A pass costs about this many tokens on top of its own, because it reads every weight.
 _PASS_OVERHEAD_TOKENS = 48
 # The output layer is read once per chunk of logits, so a chunk has a minimum size too.
@@ -71,9 +70,11 @@ def iterate_target_logits(model: Any, examples: Sequence[Example], chunk_rows: i
     The caller backpropagates each chunk that requires a gradient. The layers' backward pass follows the last.
     """
     # Padding follows an example's last token, so causal attention needs no mask.
-    input_ids = torch.nn.utils.rnn.pad_sequence([example.token_ids[:-1] for example in examples], True)
-    rows = torch.cat([torch.full_like(example.target_positions, i) for i, example in enumerate(examples)])
-    columns = torch.cat([example.target_positions for example in examples]) - 1
+    input_ids = torch.nn.utils.rnn.pad_sequence(
+        [torch.as_tensor(item.token_ids[:-1]) for item in examples], True
+    )
+    rows = np.concatenate([np.full_like(item.target_positions, row) for row, item in enumerate(examples)])
+    columns = np.concatenate([example.target_positions for example in examples]) - 1
     states: list[torch.Tensor] = []
     chunks: list[torch.Tensor] = []
 
@@ -108,7 +109,7 @@ def compute_loss_sums(
 
     Only parameters that require a gradient get one. The backward pass ends at the first of them.
     """
-    labels = torch.cat([example.token_ids[example.target_positions] for example in examples])
+    labels = torch.from_numpy(np.concatenate([item.token_ids[item.target_positions] for item in examples]))
     weight = model.get_output_embeddings().weight
     chunk_rows = max(int(max_logit_bytes / len(weight) / weight.itemsize), MIN_LOGIT_ROWS)
     label_chunks, losses = iter(labels.split(chunk_rows)), []
@@ -135,17 +136,18 @@ def _backpropagate_cross_entropy(logits: torch.Tensor, labels: torch.Tensor) -> 
     return losses
 
 
+def compute_losses(model: Any, examples: Sequence[Example]) -> list[float]:
+    """Return each example's summed cross-entropy, from passes over examples of similar length."""
+    losses: dict[int, float] = {}
+    for indexes in group_examples(examples):
+        losses |= zip(indexes, compute_loss_sums(model, [examples[index] for index in indexes]), strict=True)
+    return [losses[index] for index in range(len(examples))]
+
+
 def compute_total_loss(model: Any, examples: Iterable[Example]) -> tuple[float, int]:
     """Return the summed cross-entropy of all targets, and their number."""
     loss_sum, target_count, iterator = 0.0, 0, iter(examples)
     while batch := list(itertools.islice(iterator, _SORTED_EXAMPLE_COUNT)):
-        for indexes in group_examples(batch):
-            loss_sum += sum(compute_loss_sums(model, [batch[index] for index in indexes]))
+        loss_sum += sum(compute_losses(model, batch))
         target_count += sum(len(example.target_positions) for example in batch)
     return loss_sum, target_count
-
-
-def compute_mean_loss(model: Any, examples: Iterable[Example]) -> float:
-    """Return the mean cross-entropy per target token, or NaN without examples."""
-    loss_sum, target_count = compute_total_loss(model, examples)
-    return loss_sum / target_count if target_count else math.nan

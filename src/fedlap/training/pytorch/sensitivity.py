@@ -11,7 +11,8 @@ import numpy as np
 import torch
 
 from fedlap.protocol.layout import RATE_FACTOR_EXPONENT
-from fedlap.training.encoding.examples import Example, ExampleEncoder
+from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.encoding.examples import Example
 from fedlap.training.evaluation.general_prompts import GENERAL_PROMPTS
 from fedlap.training.pytorch.stored_model import StoredModel
 from fedlap.training.pytorch.working_copy import WorkingCopy
@@ -19,26 +20,24 @@ from fedlap.training.pytorch.working_copy import WorkingCopy
 _PASS_COUNT = 4
 
 
-def _measure_information(
-    model: StoredModel, encoder: ExampleEncoder, working_copy: WorkingCopy
-) -> torch.Tensor:
+def _measure_information(model: StoredModel, encoder: ChatEncoder, working_copy: WorkingCopy) -> torch.Tensor:
     """Return the squared gradient per token of each of the working copy's values, on general text."""
     squares, target_count = torch.zeros_like(working_copy.gradient), 0
     row_count = len(model.module.get_input_embeddings().weight)
     for index in range(_PASS_COUNT):
-        token_ids = torch.tensor(
+        token_ids = np.array(
             encoder.template.tokenizer.encode("\n".join(GENERAL_PROMPTS[index::_PASS_COUNT]), verbose=False)
         )
         if len(token_ids := token_ids[token_ids < row_count][: encoder.max_length]) > 1:
             working_copy.gradient.zero_()
-            model.accumulate_gradients([Example(token_ids, torch.arange(1, len(token_ids)))], working_copy)
+            model.accumulate_gradients([Example(token_ids, np.arange(1, len(token_ids)))], working_copy)
             squares.addcmul_(working_copy.gradient, working_copy.gradient)
             target_count += len(token_ids) - 1
     return squares / target_count
 
 
 def measure_sensitivity(
-    model: StoredModel, encoder: ExampleEncoder, working_copy: WorkingCopy, matrix_sizes: Mapping[str, int]
+    model: StoredModel, encoder: ChatEncoder, working_copy: WorkingCopy, matrix_sizes: Mapping[str, int]
 ) -> tuple[dict[str, float], float | None]:
     """Return the matrices' TensorLayout.rate_factor, and ModelLayout.noise_sensitivity.
 

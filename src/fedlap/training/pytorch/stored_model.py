@@ -20,13 +20,13 @@ from fedlap.model.tensor_file import StoredTensor
 from fedlap.model.value_sources import OffsetValues, ValueSource
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import BlockLayout
+from fedlap.training.backend import MAX_PASS_TOKENS
 from fedlap.training.encoding.examples import Example
 from fedlap.training.pytorch.causal_model import load_causal_model
 from fedlap.training.pytorch.loss import (
     MAX_LOGIT_BYTES,
-    MAX_PASS_TOKENS,
     compute_loss_sums,
-    compute_mean_loss,
+    compute_losses,
     group_examples,
 )
 from fedlap.training.pytorch.streaming.activations import limit_activations
@@ -222,9 +222,9 @@ class StoredModel:
             yield tile.read_unverified_words().reshape(-1).view(np.uint16)
             tile.release_pages()
 
-    def add_stored_values(self, working_copy: WorkingCopy, factor: float) -> None:
-        """Add `factor` times the verified stored values to `working_copy`."""
-        add_values = partial(working_copy.add_trained_values, working_copy.values, factor=factor)
+    def add_stored_values(self, working_copy: WorkingCopy) -> None:
+        """Add the verified stored values to `working_copy`."""
+        add_values = partial(working_copy.add_trained_values, working_copy.values)
         for name in working_copy.tensor_starts:
             if name not in self._tiles:
                 add_values(name, 0, self._view_resident_values(name))
@@ -232,9 +232,9 @@ class StoredModel:
                 add_values(name, tile.offset, view_as_tensor(tile.read_words(), tile.dtype))
                 tile.release_pages()
 
-    def compute_mean_loss(self, examples: Iterable[Example]) -> float:
+    def compute_losses(self, examples: Sequence[Example]) -> list[float]:
         with self._run_pass():
-            return compute_mean_loss(self.module, examples)
+            return compute_losses(self.module, examples)
 
     def accumulate_gradients(
         self, batch: Sequence[Example], working_copy: WorkingCopy, memory_factor: float = 1

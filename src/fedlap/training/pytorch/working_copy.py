@@ -3,9 +3,11 @@
 import itertools
 from collections.abc import Mapping
 
+import numpy as np
 import torch
 
 from fedlap.codec.stripes import get_trained_values
+from fedlap.training.backend import Values
 
 # NumPy has no bfloat16, so values are moved as integers of their size.
 _INTEGER_DTYPES = {2: torch.int16, 4: torch.int32, 8: torch.int64}
@@ -17,25 +19,30 @@ class WorkingCopy:
     The methods take `flat_values`, consecutive elements of the tensor `name` from `offset` on.
     """
 
-    def __init__(self, element_counts: Mapping[str, int], stripe_count: int) -> None:
-        """`element_counts` has the block's tensors, in order."""
+    def __init__(
+        self,
+        element_counts: Mapping[str, int],
+        stripe_count: int,
+        arrays: tuple[Values, Values] | None = None,
+    ) -> None:
+        """`element_counts` has the block's tensors, in order. `arrays` hold the values and the gradient."""
         *starts, parameter_count = itertools.accumulate(element_counts.values(), initial=0)
         self.tensor_starts = dict(zip(element_counts, starts, strict=True))
         self._trained_values = get_trained_values(parameter_count, stripe_count)
-        # Transformers changes the process's default dtype while another thread builds a model.
-        self.values = torch.zeros(self._trained_values.count, dtype=torch.float32)
-        self.gradient = torch.zeros_like(self.values)
+        self.values, self.gradient = map(
+            torch.from_numpy, arrays or [np.zeros(self._trained_values.count, np.float32) for _ in range(2)]
+        )
 
     def add_trained_values(
-        self, total: torch.Tensor, name: str, offset: int, flat_values: torch.Tensor, factor: float = 1
+        self, total: torch.Tensor, name: str, offset: int, flat_values: torch.Tensor
     ) -> None:
-        """Add `factor` times the trained ones of `flat_values` to `total`, ordered like `values`."""
+        """Add the trained ones of `flat_values` to `total`, ordered like `values`."""
         start = self.tensor_starts[name] + offset
         positions = self.locate_range(name, offset, len(flat_values))
         integers = flat_values.view(_INTEGER_DTYPES[flat_values.itemsize]).numpy()
         trained = torch.from_numpy(self._trained_values.gather(integers, start))
         if len(trained):
-            total[positions].add_(trained.view(flat_values.dtype), alpha=factor)
+            total[positions].add_(trained.view(flat_values.dtype))
 
     def scatter_values(self, name: str, offset: int, flat_values: torch.Tensor) -> None:
         """Overwrite the trained ones of `flat_values` with the working copy's."""
