@@ -1,0 +1,82 @@
+"""Idle phones against a server that invites nobody."""
+
+import itertools
+import time
+import tracemalloc
+from collections import defaultdict
+
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from fedlap.protocol.device_messages import CheckIn, CheckInReply, RecordPosition
+from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.simulation.fleet.spec import Behaviour, PhoneSpec, WorkerSpec
+from fedlap.simulation.fleet.worker import create_population
+from fedlap.simulation.history_files import HistoryWriter
+from tests.coordinator.fleet import run_tasks
+from tests.support.cluster import wait_until
+
+
+def create_idle_population(directory, url, behaviour, phones):
+    spec = WorkerSpec(
+        seed=1,
+        coordinator_urls=(url,),
+        ca_certificate="",
+        behaviour=behaviour,
+        history_directory=str(directory),
+        initial_blob_directory=str(directory),
+        scratch_directory=str(directory),
+    )
+    return create_population(spec, phones, HistoryWriter(directory, "worker"))
+
+
+async def record_check_ins(directory, behaviour, retry_seconds):
+    """Return each token's check-ins, once every phone has sent three and none is an object."""
+    check_ins = defaultdict(list)
+
+    async def answer_check_in(request):
+        check_in = decode_message(await request.read(), CheckIn)
+        check_ins[request.headers["Authorization"]].append((time.monotonic(), request.transport, check_in))
+        reply = CheckInReply(False, RecordPosition(1, 1), retry_after_seconds=retry_seconds)
+        return web.Response(body=encode_message(reply))
+
+    phones = [
+        PhoneSpec(client_id=name, token=name, privacy=None, attributes={"name": name}) for name in "abc"
+    ]
+    async with RawTestServer(answer_check_in) as server:
+        population = create_idle_population(directory, str(server.make_url("")), behaviour, phones)
+        async with run_tasks([population.run_phones()]):
+            await wait_until(lambda: sum(len(items) >= 3 for items in check_ins.values()) == 3)
+            await wait_until(lambda: not population.phones)
+    return check_ins
+
+
+def list_intervals(check_ins):
+    return [second[0] - first[0] for first, second in itertools.pairwise(check_ins)]
+
+
+async def test_idle_phone_returns_at_its_time_with_its_own_connection_and_token(tmp_path):
+    check_ins = await record_check_ins(tmp_path, Behaviour(train_seconds=1), 0.4)
+    for name in "abc":
+        items = check_ins[f"Bearer {name}"]
+        assert min(list_intervals(items)) >= 0.4
+        assert len({transport for _, transport, _ in items}) == len(items)
+        assert {(item.attributes["name"], item.task_end_seconds) for *_, item in items} == {(name, None)}
+
+
+async def test_each_task_starts_a_client_that_knows_its_limit(tmp_path):
+    behaviour = Behaviour(train_seconds=0.1, task_limit_rounds=4, task_gap_rounds=2)
+    for items in (await record_check_ins(tmp_path, behaviour, 100)).values():
+        assert all(0 <= item.task_end_seconds <= 0.4 for *_, item in items)
+
+
+async def test_offline_phone_takes_under_100_bytes(tmp_path):
+    phones = [PhoneSpec(client_id="a", token="a", privacy=None)] * 20_000
+    behaviour = Behaviour(train_seconds=1, online_rounds=1, offline_rounds=4)
+    create_idle_population(tmp_path, "", behaviour, phones[:1])  # This fills the caches.
+    tracemalloc.start()
+    try:
+        create_idle_population(tmp_path, "", behaviour, phones)
+        assert tracemalloc.get_traced_memory()[1] < 100 * len(phones)
+    finally:
+        tracemalloc.stop()
