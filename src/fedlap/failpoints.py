@@ -60,9 +60,10 @@ def create_unlabelled_context() -> Context:
     return context
 
 
-async def reach_step(step: str, round_number: int | None = None) -> None:
+async def reach_step(step: str, round_number: int | None = None, job_id: str | None = None) -> None:
     """Mark that execution reached `step`. The handler may wait, raise or end the process."""
     if (times := step_times.get()) is not None:
         times[step] = time.monotonic()
     if _handler is not None:
+        current_job_id.set(job_id or current_job_id.get())
         await _handler(step, current_round.get() if round_number is None else round_number)

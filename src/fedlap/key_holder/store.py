@@ -171,7 +171,7 @@ class KeyHolderStore:
         released = await self._describe_release(job, round_number, release)
         if await self._cache.compute_check_digest(job, round_number, released.masks) != request.check_digest:
             raise ConflictError("check_digest shows that the masked sums are not those of the selection")
-        await reach_step("key_holder.selection_checked", round_number)
+        await reach_step("key_holder.selection_checked", round_number, job.job_id)
         state, descriptor = self.state, await self._cache.load_descriptor(job)
         if job.account is not None:
             entry = job.get_round_key(round_number).create_entry(
@@ -189,7 +189,7 @@ class KeyHolderStore:
         )
         await self.write_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))
         self._released_rounds[job.rounds[round_number].tag_key] = released
-        await reach_step("key_holder.release_recorded", round_number)
+        await reach_step("key_holder.release_recorded", round_number, job.job_id)
         return job
 
     async def load_released_round(self, job: JobKeyRecord, round_number: int) -> ReleasedRound:

@@ -88,7 +88,7 @@ class DownloadService:
                 raise NotFoundError(f"there is no downloadable blob {digest[:64]}")
             version = catalog.patch_versions.get(digest)
             if version is not None:
-                await reach_step("download.requested", version)
+                await reach_step("download.requested", version, catalog.job.job_id)
             return await self._send_entry(
                 request, self._builder.open_blob(digest), "patch" if version else "blob"
             )
@@ -102,7 +102,7 @@ class DownloadService:
                 raise NotFoundError(f"there is no revision {request.path[:200]}")
             target, source = catalog.revisions[digest], catalog.revisions.get(source_name)
             if source_name == "raw":
-                await reach_step("download.requested", target.version)
+                await reach_step("download.requested", target.version, catalog.job.job_id)
                 return await self._send_entry(
                     request, self._builder.open_raw(catalog, target, client_id), "raw"
                 )

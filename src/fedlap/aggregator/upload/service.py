@@ -222,7 +222,7 @@ class UploadService:
             return
         try:
             with open_round.track_transfer(upload, transport, extent), contextlib.suppress(UploadClosedError):
-                await reach_step("upload.body_started", open_round.number)
+                await reach_step("upload.body_started", open_round.number, open_round.job.job_id)
                 await receive_body(request, upload.size_bytes, write_bytes)
         finally:
             self._metrics.upload_bytes.inc(offset - extent.start)
@@ -240,7 +240,7 @@ class UploadService:
             self._state.upload_queue.remove_upload(
                 (open_round.job.job_id, open_round.number, upload.client_id)
             )
-            await reach_step("upload.validated", open_round.number)
+            await reach_step("upload.validated", open_round.number, open_round.job.job_id)
 
     def _count_refusal(self, job_id: str, reason: str) -> None:
         self._metrics.upload_refusals.labels(reason).inc()

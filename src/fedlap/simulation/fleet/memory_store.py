@@ -30,10 +30,14 @@ class _SharingChain(ManifestChain):
         super().append_manifest(manifest_bytes)
         entry = (self.digests[-1], self.manifests[-1])
         self.digests[-1], self.manifests[-1] = _manifests.setdefault(entry[0], entry)
+        if (change := entry[1].change) and self.descriptor.masking:
+            _stripe_counts[entry[1].blocks[change.block]] = self.descriptor.stripe_count
         return self.manifests[-1]
 
 
 _manifests: dict[str, tuple[str, Manifest]] = {}
+_stripe_counts: dict[str, int] = {}
+"""By the digest of a masked job's revision: the job's stripes, which determine the audit's samples."""
 _create_empty_chain = functools.cache(_SharingChain)
 
 
@@ -81,7 +85,6 @@ class MemoryStore:
 
     async def create_chain(self, descriptor_digest: str) -> ManifestChain:
         chain = _create_empty_chain(self.blobs.map_blob(descriptor_digest).tobytes())
-        self.blobs.stripe_count = chain.descriptor.stripe_count if chain.descriptor.masking else None
         return chain.copy_prefix(0)
 
     def get_blob_digests(self) -> Set[str]:
@@ -165,7 +168,9 @@ class _MemorySink:
                 raise IntegrityError(f"{self.download.path} ends after {self.size_bytes} bytes")
             if source is not None and not self._store.is_intact(source):
                 raise IntegrityError(f"revision {source}, the source of the patch, is missing or corrupt")
-            await self._store.blobs.verify_body(self.download, self._body)
+            await self._store.blobs.verify_body(
+                self.download, self._body, _stripe_counts.get(self.download.digest)
+            )
         except IntegrityError:
             await self.discard()
             raise

@@ -49,8 +49,6 @@ class SharedBlobs:
     ) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.initial_digests = frozenset(os.listdir(initial_directory))
-        self.stripe_count: int | None = None
-        """That of the job if it is masked, which determines the audit's samples."""
         self._initial_directory = initial_directory
         self._directory = directory
         self._write_record = write_record
@@ -67,18 +65,18 @@ class SharedBlobs:
         """Stop sharing the body of `download`, which may be the faulty copy."""
         self._shared_bodies.pop(download, None)
 
-    async def verify_body(self, download: Download, body: DownloadBody) -> None:
+    async def verify_body(self, download: Download, body: DownloadBody, stripe_count: int | None) -> None:
         """Decode the complete `body` and keep the blob. Raise IntegrityError unless its digest matches."""
         if body.verification is None:
             loop = asyncio.get_running_loop()
-            body.verification = loop.run_in_executor(None, self._add_blob, download, body.data)
+            body.verification = loop.run_in_executor(None, self._add_blob, download, body.data, stripe_count)
         await asyncio.shield(body.verification)
 
     def _map_blob(self, digest: str) -> Bytes:
         directory = self._initial_directory if digest in self.initial_digests else self._directory
         return np.asarray(np.memmap(directory / digest, np.uint8, "r"))
 
-    def _add_blob(self, download: Download, body: bytearray) -> None:
+    def _add_blob(self, download: Download, body: bytearray, stripe_count: int | None) -> None:
         is_large = download.parameter_count > MAX_SMALL_BLOCK_PARAMETERS
         identity = (download, compute_digest(body) if is_large else "")
         if identity in self._decoded_bodies:
@@ -90,7 +88,7 @@ class SharedBlobs:
         if is_large:
             self._decoded_bodies.add(identity)
             if is_new:
-                order = get_upload_order(download.parameter_count, self.stripe_count)
+                order = get_upload_order(download.parameter_count, stripe_count)
                 sample = blob.view(np.uint16)[order.compared_indices]
                 self._write_record(RevisionSampled(time.time(), digest, compute_digest(sample.data)))
 

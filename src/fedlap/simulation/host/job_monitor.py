@@ -96,12 +96,11 @@ class JobMonitor:
                     yield status
             await asyncio.sleep(poll_seconds)
 
-    async def submit_job(self, run: RunDirectory) -> None:
+    async def wait_for_cluster(self) -> None:
         await self.find_leader("coordinator", self._plan.scenario.cluster.aggregators)
         await self.find_leader("key_holder")
-        await self._send_submission(run, JOB_ID)
 
-    async def _send_submission(self, run: RunDirectory, job_id: str) -> None:
+    async def submit_job(self, run: RunDirectory, job_id: str) -> None:
         submission = JobSubmission(job_id, self._plan.scenario.create_job_spec(job_id), self._plan.model)
         await self._operator.submit_job(submission, run.initial_blob_directory.joinpath)
 
@@ -112,7 +111,7 @@ class JobMonitor:
         while True:
             with contextlib.suppress(UnavailableError):
                 if not is_submitted:
-                    await self._send_submission(run, job_id)
+                    await self.submit_job(run, job_id)
                     is_submitted = True
                 self.record_summaries(status := await self._operator.get_job(job_id), writer)
                 if status.phase == "finished":

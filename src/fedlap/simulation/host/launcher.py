@@ -22,10 +22,11 @@ from fedlap import failpoints
 from fedlap.operations.roles import run_node
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.results import FaultObserved
+from fedlap.simulation.scenario import JOB_ID
 
 
 class Trigger(msgspec.Struct, frozen=True):
-    """The `occurrence`-th time that one process reaches `step` for `round`."""
+    """The `occurrence`-th time that one process reaches `step` for `round` of the main job."""
 
     step: str
     round: int | None
@@ -92,6 +93,8 @@ def _install_faults(triggers: frozenset[Trigger], writer: HistoryWriter) -> None
         os.killpg(0, signal.SIGKILL)
 
     async def handle_step(step: str, round_number: int | None) -> None:
+        if failpoints.current_job_id.get() not in (JOB_ID, None):
+            return
         occurrences[step, round_number] += 1
         if (trigger := Trigger(step, round_number, occurrences[step, round_number])) in triggers:
             os.write(report_pipe, msgspec.json.encode(trigger) + b"\n")

@@ -45,6 +45,7 @@ from fedlap.simulation.results import (
     SiteTrafficSampled,
 )
 from fedlap.simulation.run_directory import RunDirectory
+from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import ServerRole
 from fedlap.transport.config import load_access_profile
 
@@ -152,11 +153,13 @@ class HostRunner:
             if not await self._wait_for_stage("ready", REMOTE_START_TIMEOUT_SECONDS):
                 raise FedlapError(f"not every host was ready within {REMOTE_START_TIMEOUT_SECONDS:g} s")
         else:
+            await monitor.wait_for_cluster()
             await fleet.start_phones()
         if self._options.host_index == 0:
             await asyncio.sleep(self._options.submit_delay_seconds)
             _print_progress(Progress("submitting the job"))
-            await monitor.submit_job(self._run)
+            await monitor.wait_for_cluster()
+            await monitor.submit_job(self._run, JOB_ID)
             tasks.create_task(monitor.record_leaders(self._writer))
         await self._follow_job(monitor, injector, tasks)
         _print_progress(Progress("waiting for the clients to verify the last version"))

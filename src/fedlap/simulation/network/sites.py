@@ -15,7 +15,7 @@ from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.network import delay
 from fedlap.simulation.network.namespaces import run_tool
 
-_OUTPUT_DEVICE, _PHONE_DEVICE, _LINK_PREFIX = "delayed", "phones", "wan"
+_OUTPUT_PREFIX, _PHONE_PREFIX, _LINK_PREFIX = "delayed", "phones", "wan"
 # After the rules of every ConnectionCut. It also numbers the tables.
 _FIRST_RULE_PRIORITY = 30_000
 _BURST_SECONDS = 0.005
@@ -36,27 +36,31 @@ def connect_sites(
         (source, target): f"{_LINK_PREFIX}{source}-{target}"
         for source, target in itertools.permutations(range(len(sites)), 2)
     }
-    names = [_OUTPUT_DEVICE, _PHONE_DEVICE, *devices.values()]
-    command = [sys.executable, "-m", delay.__name__, str(round_trip_ms / 2000), *names]
-    process = exit_stack.enter_context(
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    )
-    if not (process.stdout and process.stdout.readline()):
-        raise FedlapError("cluster.sites needs access to /dev/net/tun")
-    commands = [f"link set {name} addrgenmode none txqueuelen 10000" for name in names]
-    commands += [f"link set {name} up" for name in names]
-    commands.append(f"rule add priority {_FIRST_RULE_PRIORITY} iif {_OUTPUT_DEVICE} table main")
+    # Each has its own process, because one cannot forward the handshakes of a million phones.
+    input_groups = [list(devices.values()), *([f"{_PHONE_PREFIX}{index}"] for index in range(len(sites)))]
+    commands = []
+    for index, inputs in enumerate(input_groups):
+        names = [f"{_OUTPUT_PREFIX}{index}", *inputs]
+        command = [sys.executable, "-m", delay.__name__, str(round_trip_ms / 2000), *names]
+        process = exit_stack.enter_context(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        )
+        if not (process.stdout and process.stdout.readline()):
+            raise FedlapError("cluster.sites needs access to /dev/net/tun")
+        commands += [f"link set {name} addrgenmode none txqueuelen 10000" for name in names]
+        commands += [f"link set {name} up" for name in names]
+        commands.append(f"rule add priority {_FIRST_RULE_PRIORITY} iif {names[0]} table main")
     for source, site in enumerate(sites):
         server_table, phone_table = (_FIRST_RULE_PRIORITY + 2 * source + offset for offset in (1, 2))
         commands += [f"rule add priority {server_table} from {x} table {server_table}" for x in site.servers]
         commands.append(f"rule add priority {phone_table} from {site.phone_network} table {phone_table}")
         for target in set(range(len(sites))) - {source}:
             commands.append(
-                f"route add {sites[target].phone_network} dev {_PHONE_DEVICE} table {server_table}"
+                f"route add {sites[target].phone_network} dev {_PHONE_PREFIX}{source} table {server_table}"
             )
             for address in sites[target].servers:
                 commands.append(f"route add {address} dev {devices[source, target]} table {server_table}")
-                commands.append(f"route add {address} dev {_PHONE_DEVICE} table {phone_table}")
+                commands.append(f"route add {address} dev {_PHONE_PREFIX}{source} table {phone_table}")
     run_tool(["ip", "-batch", "-"], commands)
     queue = "pfifo"
     if mbit_per_second:
