@@ -63,31 +63,31 @@ groups:
           runbook: docs/runbook.md#uploads-are-refused
       - alert: FedlapFirstRoundStalled
         # The series of FedlapRoundStalled start with the first commit. Allow for the model's download.
-        expr: max(fedlap_job_version) == 0 and on () sum(fedlap_jobs{phase="running"}) > 0
+        expr: max by (job_id) (fedlap_job_version and fedlap_job_running == 1) == 0
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "The running job has not committed its first round."
+          summary: "Job {{ $labels.job_id }} has not committed its first round."
           runbook: docs/runbook.md#a-round-stays-open
       - alert: FedlapRoundStalled
         # No training time exists until a client has reported one.
         expr: >-
           time() - fedlap_round_commit_timestamp_seconds
           > 3 * (fedlap_round_train_seconds or 0 * fedlap_job_version + 300) + 60
-          and on (instance) fedlap_jobs{phase="running"} > 0
+          and fedlap_job_running == 1
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The running job has committed no version for {{ $value | humanizeDuration }}."
+          summary: "Job {{ $labels.job_id }} has committed no version for {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#a-round-stays-open
       - alert: FedlapRoundsSlow
         expr: >-
           avg_over_time(fedlap_round_period_seconds[30m]) > 1.5 * avg_over_time(fedlap_round_train_seconds[30m])
-          and on (instance) fedlap_jobs{phase="running"} > 0
+          and fedlap_job_running == 1
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "Rounds take over 1.5 times the training time."
+          summary: "The rounds of job {{ $labels.job_id }} take over 1.5 times the training time."
           runbook: docs/runbook.md#rounds-are-slow
       - alert: FedlapJobPaused
         expr: fedlap_jobs{phase="paused"} > 0

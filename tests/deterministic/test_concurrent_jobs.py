@@ -8,6 +8,7 @@ import pytest
 
 from fedlap import failpoints
 from fedlap.coordinator.job_runner import JobRunner
+from fedlap.protocol.eligibility import AttributeRange
 from tests.deterministic import faults
 from tests.deterministic.clients import VirtualTimeLearner
 from tests.deterministic.cluster import JOB_ID, Cluster, Settings, run_simulation
@@ -114,8 +115,8 @@ def test_a_job_whose_model_does_not_load_gives_its_clients_to_another(monkeypatc
 
     async def run_schedule(cluster):
         await cluster.start()
-        await cluster.wait_for_version(1, job_id=OTHER_ID)
         await cluster.finish_job(OTHER_ID)
+        assert [item.reason for item in (await cluster.get_status()).client_refusals] == ["load_error"]
 
     monkeypatch.setattr(VirtualTimeLearner, "load_model", load_other_model)
     ignore_planted_errors(monkeypatch)
@@ -144,3 +145,23 @@ def test_a_canary_runs_beside_a_paused_job_and_keeps_its_clients_through_its_res
     with apply_mutation(MUTATIONS["resumed_job_keeps_its_members"]):
         violations = run_simulation(resume_job_whose_clients_have_moved, 0, settings).checker.violations
     assert violations and violations[0][0] == "one job"
+
+
+def test_a_job_gets_its_only_eligible_clients_from_one_that_can_use_any():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, priority=10)
+        await cluster.start_clients()
+        await cluster.wait_for_version(1)
+        client_ids = list_contributor_ids(cluster, JOB_ID, 1)
+        indexes = [client_id.removeprefix("client-") for client_id in client_ids]
+        await cluster.start_concurrent_job(
+            OTHER_ID, eligibility={"index": indexes, "release": AttributeRange("0.5")}
+        )
+        await cluster.finish_job(OTHER_ID)
+        assert all(list_contributor_ids(cluster, OTHER_ID, version) == client_ids for version in (1, 2, 3))
+
+    cluster = run_simulation(run_schedule, 0, replace(TWO_JOBS, rounds=6, other_jobs=()))
+    first_time, *_, last_time = list_commit_times(cluster, OTHER_ID)
+    assert not cluster.checker.violations
+    assert any(first_time < time < last_time for time in list_commit_times(cluster))

@@ -5,8 +5,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'fedlap_leader{instance="a"}', values: 1x60 }
-      - { series: 'fedlap_job_version{instance="a"}', values: 0x60 }
-      - { series: 'fedlap_jobs{instance="a",phase="running"}', values: 1x60 }
+      - { series: 'fedlap_job_version{instance="a",job_id="a"}', values: 0x60 }
+      - { series: 'fedlap_job_running{instance="a",job_id="a"}', values: 1x60 }
       - { series: 'fedlap_aggregator_upload_replies_total{status="invalid"}', values: 0+5x60 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -27,9 +27,9 @@ tests:
     interval: 1m
     input_series:
       - { series: 'fedlap_leader{instance="a"}', values: 1x60 }
-      - { series: 'fedlap_job_version{instance="a"}', values: 1x60 }
-      - { series: 'fedlap_jobs{instance="a",phase="running"}', values: 1x60 }
-      - { series: 'fedlap_round_commit_timestamp_seconds{instance="a"}', values: 0x60 }
+      - { series: 'fedlap_job_version{instance="a",job_id="a"}', values: 1x60 }
+      - { series: 'fedlap_job_running{instance="a",job_id="a"}', values: 1x60 }
+      - { series: 'fedlap_round_commit_timestamp_seconds{instance="a",job_id="a"}', values: 0x60 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -50,14 +50,19 @@ tests:
           - { labels: '{alertname="FedlapKeyHoldersUnavailable"}', value: 1 }
           - { labels: '{alertname="FedlapKeyHolderDown"}', value: 1 }
           - { labels: '{alertname="FedlapKeyHoldersRefuseUpdates"}', value: 1 }
-  - name: A healthy job
+  - name: A healthy job beside two paused ones
     interval: 1m
     input_series:
+      - { series: 'fedlap_job_version{instance="a",job_id="b"}', values: 0x60 }
+      - { series: 'fedlap_job_running{instance="a",job_id="b"}', values: 0x60 }
+      - { series: 'fedlap_job_version{instance="a",job_id="c"}', values: 1x60 }
+      - { series: 'fedlap_job_running{instance="a",job_id="c"}', values: 0x60 }
+      - { series: 'fedlap_round_commit_timestamp_seconds{instance="a",job_id="c"}', values: 0x60 }
       - { series: 'fedlap_leader{instance="a"}', values: 1x60 }
-      - { series: 'fedlap_job_version{instance="a"}', values: 0+1x60 }
-      - { series: 'fedlap_jobs{instance="a",phase="running"}', values: 1x60 }
-      - { series: 'fedlap_round_commit_timestamp_seconds{instance="a"}', values: 0+60x60 }
-      - { series: 'fedlap_round_train_seconds{instance="a"}', values: 60x60 }
+      - { series: 'fedlap_job_version{instance="a",job_id="a"}', values: 0+1x60 }
+      - { series: 'fedlap_job_running{instance="a",job_id="a"}', values: 1x60 }
+      - { series: 'fedlap_round_commit_timestamp_seconds{instance="a",job_id="a"}', values: 0+60x60 }
+      - { series: 'fedlap_round_train_seconds{instance="a",job_id="a"}', values: 60x60 }
       - { series: 'fedlap_key_holders_available{instance="a"}', values: 1x60 }
       - { series: 'fedlap_key_holder_verdicts_total{verdict="accepted"}', values: 0+50x60 }
       - { series: 'fedlap_key_holder_verdicts_total{verdict="values"}', values: 0+1x60 }

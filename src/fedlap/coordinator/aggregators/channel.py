@@ -28,8 +28,8 @@ _IDLE_INTERVAL_SECONDS = 0.25
 _DECISION_INTERVAL_SECONDS = 0.02
 # A busy aggregator may be silent for this long even if rounds are short.
 _MIN_TIMEOUT_SECONDS = 2.0
-# Check-ins per second and aggregator for a job whose period is unknown. Each costs a TLS handshake.
-_UNMEASURED_DEMAND = 100.0
+# Check-ins per second, job and aggregator. Each costs a TLS handshake. An unmeasured job gets the most.
+_DEMAND_RANGE = (1.0, 100.0)
 
 
 @dataclasses.dataclass
@@ -228,8 +228,9 @@ class AggregatorChannels:
         return supervisor.allocator.route_reports(reply.job_reports, reply.first_contacts, now)
 
     def _compute_check_in_demand(self) -> dict[str, float]:
+        lowest, highest = _DEMAND_RANGE
         aggregator_count, demand = max(len(self._pool.connected), 1), {}
         for runner in self._supervisor.list_active_runners():
             rate = runner.scheduler.invitations.idle_check_ins_per_second
-            demand[runner.job_id] = rate / aggregator_count if rate else _UNMEASURED_DEMAND
+            demand[runner.job_id] = min(max(rate / aggregator_count, lowest), highest) if rate else highest
         return demand

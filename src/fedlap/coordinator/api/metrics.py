@@ -44,6 +44,12 @@ class LeaderCollector(Collector):
 
 def _list_job_values(job: JobRecord) -> Iterator[tuple[type[_Family], str, str, float]]:
     yield GaugeMetricFamily, "fedlap_job_version", "The job's latest version.", job.latest_version
+    yield (
+        GaugeMetricFamily,
+        "fedlap_job_running",
+        "0 while the job is paused or has ended.",
+        job.phase == "running",
+    )
     if not job.history:
         return
     last = job.history[-1]
