@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks import fleet_model
-from benchmarks.fleet_model.service import Assumptions, Service
+from fedlap.simulation.fleet_model.service import Assumptions, Service
 from fedlap.simulation.scenario import FleetTable, ModelTable, Scenario, load_scenario
 
 

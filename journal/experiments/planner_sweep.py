@@ -17,7 +17,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from benchmarks.fleet_model.__main__ import draw_scenario, run_model
-from benchmarks.fleet_model.service import Assumptions
+from fedlap.simulation.fleet_model.service import Assumptions
 from fedlap.simulation.scenario import Scenario, load_scenario
 
 

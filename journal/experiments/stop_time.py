@@ -7,8 +7,8 @@ import math
 import sys
 
 from benchmarks.fleet_model.__main__ import main
-from benchmarks.fleet_model.client import Client
 from fedlap.client.state import pacing
+from fedlap.simulation.fleet_model.client import Client
 
 RULE = sys.argv.pop(1)
 assert RULE in ("previous", "no_jitter", "until_base", "both", "smallest_width")

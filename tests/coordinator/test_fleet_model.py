@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.fleet_model.__main__ import run_model
-from benchmarks.fleet_model.client import Client
-from benchmarks.fleet_model.service import Assumptions, Service
 from fedlap.aggregation.allowance import Allowance
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
+from fedlap.simulation.fleet_model.client import Client
+from fedlap.simulation.fleet_model.service import Assumptions, Service
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
 
 

@@ -11,8 +11,8 @@ from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.simulation.scenario import Fault
 
 if TYPE_CHECKING:
-    from benchmarks.fleet_model.client import Client
-    from benchmarks.fleet_model.service import Service
+    from fedlap.simulation.fleet_model.client import Client
+    from fedlap.simulation.fleet_model.service import Service
 
 
 class Figures:
@@ -21,6 +21,8 @@ class Figures:
         self.trained_steps = self.best_steps = self.max_cohort_size = 0
         self.commit_times: list[float] = []
         self.update_counts: list[int] = []
+        self.counted_updates: list[dict[str, tuple[int, int]]] = []
+        """For each round, the steps and the size in bytes, by client id."""
         self.widths: list[float] = []
         self.faults: list[Fault] = []
         self.steps_by_client: Counter[str] = Counter()
@@ -45,7 +47,8 @@ class Figures:
         job, noise = service.descriptor, 0.0
         if job.guarantee:
             noise = (
-                job.masking.noise_multiplier
+                job.get_masking().noise_multiplier
+                / job.guarantee.mean_norm
                 * estimate_noise_variance(job, job.guarantee.noise_correlation) ** 0.5
             )
         counted_steps = self.steps_by_client.total()

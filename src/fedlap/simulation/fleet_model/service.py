@@ -3,14 +3,10 @@
 import math
 import random
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from benchmarks.fleet_model.client import Client
-from benchmarks.fleet_model.clock import Clock, ServerCapacity
-from benchmarks.fleet_model.figures import Figures
-from benchmarks.fleet_model.jobs import create_change, create_plan, create_record, create_summary
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
@@ -19,7 +15,12 @@ from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state.service_state import TimingHints, record_cohorts, record_version
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import LinkRates
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.simulation.fleet_model.client import Client
+from fedlap.simulation.fleet_model.clock import Clock, ServerCapacity
+from fedlap.simulation.fleet_model.figures import Figures
+from fedlap.simulation.fleet_model.jobs import create_change, create_plan, create_record, create_summary
 from fedlap.simulation.scenario import Scenario
 
 _TICKS_PER_ROUND = 40
@@ -49,17 +50,21 @@ class Assumptions:
 @dataclass
 class RoundTerms:
     block: int
-    client_ids: set[str] = None
+    client_ids: set[str] = field(default_factory=set)
     deadline: float = math.inf
     transfer_seconds: float | None = None
     max_stripes: int | None = None
 
 
 class Service:
-    def __init__(self, scenario: Scenario, assumptions: Assumptions) -> None:
+    def __init__(
+        self, scenario: Scenario, assumptions: Assumptions, descriptor: JobDescriptor | None = None
+    ) -> None:
+        """`descriptor` replaces the scenario's job."""
         self.scenario, self._assumptions = scenario, assumptions
         self.clock, self.random, self.figures = Clock(), random.Random(scenario.seed), Figures()
-        plan, self.descriptor = create_plan(scenario, assumptions.block_cost_spread)
+        plan, scenario_descriptor = create_plan(scenario, assumptions.block_cost_spread)
+        self.descriptor = descriptor or scenario_descriptor
         self.block_seconds, self.job = plan.block_train_seconds, create_record(self.descriptor)
         self.scheme = create_scheme(self.descriptor, "0" * 64)
         parameter_count = scenario.model.block_parameters
@@ -175,9 +180,9 @@ class Service:
             )
             terms.client_ids, terms.deadline = set(open_round.client_ids), open_round.deadline or math.inf
             terms.transfer_seconds = open_round.transfer_seconds
-            terms.max_stripes = open_round.plan and open_round.plan.max_stripes
+            terms.max_stripes = open_round.plan.max_stripes if open_round.plan else None
             invited_ids |= terms.client_ids
-        self.rounds, self.fleet_rates = rounds, scheduler.plan and scheduler.plan.rates
+        self.rounds, self.fleet_rates = rounds, scheduler.plan.rates if scheduler.plan else None
         for client in list(self.connected.values()):
             if client.client_id in invited_ids:
                 client.accept_invitation()
@@ -210,6 +215,7 @@ class Service:
         capacity.delayed_count = capacity.transfer_count = 0
         scheduler.apply_record(self.job, now, change.released_ids, list(step_counts.values()))
         self.figures.record_round(summary, step_counts, self.job.spec.clients_per_round)
+        self.figures.counted_updates.append(updates)
         del self.updates[number]
         self._announce_change()
         self._inject_faults(number + 1, ("upload", "download"))

@@ -4,19 +4,20 @@ import bisect
 import math
 import random
 from types import SimpleNamespace
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.allowance import Allowance
 from fedlap.client.compute.schedule import Schedule
-from fedlap.client.state.pacing import Pacer, StepProgress
+from fedlap.client.interfaces import RoundPlan
+from fedlap.client.state.pacing import Pacer, RoundTimes, StepProgress
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.evaluation import get_measured_evaluation
 from fedlap.simulation.scenario.plan import PhoneProfile
 
 if TYPE_CHECKING:
-    from benchmarks.fleet_model.service import Service
+    from fedlap.simulation.fleet_model.service import RoundTerms, Service
 
 _MOVED_RETRY_SHARE = 0.3
 _TLS_HANDSHAKE_BYTES = 2500
@@ -37,9 +38,12 @@ class Client:
         self._session = self._version = self._last_round = self.contributed_rounds = 0
         self._usable_at = self._base_usable_at = self._uplink_free_at = self._unfinished_seconds = 0.0
         self._is_loaded = self._is_training = self.is_stopped = self._knows_job = self.is_invited = False
-        self._pacer: Pacer | None = None
+        self._pacer = Pacer(service.descriptor, service.scheme)
+        self._times: RoundTimes | None = None
         guarantee = service.descriptor.guarantee
-        self.allowance = guarantee and Allowance(service.descriptor, compute_max_cost(guarantee.epsilon))
+        self.allowance = (
+            Allowance(service.descriptor, compute_max_cost(guarantee.epsilon)) if guarantee else None
+        )
         # Its own generator gives every variant of the scheduler the same windows.
         self._window_random = random.Random(f"{service.scenario.seed}/{self.client_id}")
         self._window = service.availability.draw_first_window(0.0, self._window_random)
@@ -48,7 +52,7 @@ class Client:
 
     def create_check_in(self) -> CheckIn:
         task_end_seconds = max(self._task.limit - self._clock.now, 0) if self._task.limit < math.inf else None
-        if not self._knows_job or self._pacer is None:
+        if not self._knows_job:
             return CheckIn(is_available=self._is_online, task_end_seconds=task_end_seconds)
         missing_bytes = round(
             max(self._usable_at - self._clock.now, 0) * self.profile.downlink_bytes_per_second
@@ -61,7 +65,7 @@ class Client:
             loading_bytes=missing_bytes,
             is_available=self._is_online,
             contributed_rounds=self.contributed_rounds,
-            budget=self.allowance and self.allowance.create_report(),
+            budget=self.allowance.create_report() if self.allowance else None,
             pace=self._pacer.pace,
             upload_bytes_per_second=self._pacer.upload_rate.bytes_per_second,
             download_bytes_per_second=self._pacer.download_rate.bytes_per_second,
@@ -74,7 +78,6 @@ class Client:
         if not self.is_invited:
             self.is_invited = self._knows_job = True
             self.invited_at = now
-            self._pacer = self._pacer or Pacer(service.descriptor, service.scheme)
             self._usable_at = self._base_usable_at = now + self._unfinished_seconds
             service.connected[self.client_id] = self
         self._pacer.record_announcement(round(service.patch_bytes), service.fleet_rates)
@@ -186,17 +189,22 @@ class Client:
         """Take the public times of a private round: the paired evaluation, the grace and the encoding."""
         job, steps = self._service.descriptor, StepTimes(self._step_seconds, self._step_seconds)
         schedule = Schedule(job.spec, steps, encoding_seconds=self._service.encode_seconds)
-        reference_blocks = {} if get_measured_evaluation(job, number) else None
+        reference_blocks: dict[int, str] | None = {} if get_measured_evaluation(job, number) else None
         self._times = schedule.compute_round_times(
-            SimpleNamespace(block=block, reference_blocks=reference_blocks, step_count=job.spec.local_steps)
+            cast(
+                RoundPlan,
+                SimpleNamespace(
+                    block=block, reference_blocks=reference_blocks, step_count=job.spec.local_steps
+                ),
+            )
         )
         self._started_at += self._times.lead_seconds
         self._delay_seconds = self._times.grace_seconds + schedule.max_encoding_seconds
 
-    def _get_deadline(self, terms) -> float:
+    def _get_deadline(self, terms: "RoundTerms") -> float:
         return min(terms.deadline, self._task.limit)
 
-    def _continue_round(self, session: int, number: int, terms, step_count: int) -> None:
+    def _continue_round(self, session: int, number: int, terms: "RoundTerms", step_count: int) -> None:
         """Skip to the step after which the pacer stops with the current deadline, or end the round."""
         if session != self._session:
             return
