@@ -245,7 +245,7 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
             defaults |= {"update_rms": SYNTHETIC_UPDATE_RMS, "server_learning_rate": 1.0}
         spec = msgspec.convert(defaults | keys, WrittenJobSpec).get_spec()
         fleet_size = max(self.fleet.count_eligible_phones(spec), spec.clients_per_round)
-        return msgspec.structs.replace(spec, fleet_size=spec.fleet_size or fleet_size)
+        return spec if "fleet_size" in keys else msgspec.structs.replace(spec, fleet_size=fleet_size)
 
     def create_policy(self) -> PrivacyPolicy:
         """Return the production policy, or for real training the demo's. It permits what the jobs state."""
