@@ -24,6 +24,18 @@ def run_client(
     enrolment: Annotated[
         Path | None, typer.Option(help="The client's file from key holders in another organisation.")
     ] = None,
+    bootstrap: Annotated[
+        Path | None, typer.Option(help="In place of a profile: the fleet's public file, to enrol with.")
+    ] = None,
+    device_certificate: Annotated[
+        Path | None, typer.Option(help="With --bootstrap: the device's certificate chain, as PEM.")
+    ] = None,
+    device_key: Annotated[
+        Path | None, typer.Option(help="Its private key, as PEM. Default: in the certificate's file.")
+    ] = None,
+    attestation_command: Annotated[
+        str | None, typer.Option(help="Or a command that prints an attestation token for the nonce after it.")
+    ] = None,
     data: Annotated[Path | None, typer.Option(help="Chats as JSON Lines. They are never sent.")] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     data_client_id: Annotated[str | None, typer.Option(help="Use only lines with this client_id.")] = None,
@@ -40,17 +52,35 @@ def run_client(
     if context.invoked_subcommand is not None:
         context.default_map = {context.invoked_subcommand: {"directory": directory}}
         return
-    if profile is None or data is None:
-        raise typer.BadParameter("--profile and --data are required")
+    if (profile is None) == (bootstrap is None) or data is None:
+        raise typer.BadParameter("--profile and --data are required, or --bootstrap in place of --profile")
+    if sum(map(bool, (device_certificate, attestation_command))) != bool(bootstrap) or (
+        bootstrap and enrolment
+    ):
+        raise typer.BadParameter(
+            "--bootstrap goes with either --device-certificate or --attestation-command, and no --enrolment"
+        )
     end_time = time.monotonic() + (task_seconds or math.inf)
     attributes = _parse_attributes(attribute or [])
     from fedlap.client.access import create_profile_reader
+    from fedlap.client.attestation import create_command_attestation, load_device_key
+    from fedlap.client.bootstrap import Bootstrap, load_bootstrap
     from fedlap.client.runner import serve_client
     from fedlap.runtime.node import run_until_signalled
     from fedlap.runtime.tasks import run_until_first_exit
-    from fedlap.transport.config import load_access_profile
+    from fedlap.transport.config import AccessProfile, load_access_profile
 
-    access_profile = load_access_profile(profile, enrolment)
+    access: AccessProfile | Bootstrap
+    if profile is not None:
+        access = load_access_profile(profile, enrolment)
+        refresh_token = create_profile_reader(profile, access, enrolment)
+    elif bootstrap is not None:
+        attestation = (
+            load_device_key(device_certificate, device_key or device_certificate)
+            if device_certificate
+            else create_command_attestation(str(attestation_command))
+        )
+        access, refresh_token = load_bootstrap(bootstrap, attestation), None
     require_extra("train", "transformers")
     from fedlap.training.pytorch.threads import limit_threads
     from fedlap.training.trainer import ChatTrainer
@@ -58,12 +88,12 @@ def run_client(
     limit_threads()
     trainer = ChatTrainer(data, data_client_id, directory / "training.json")
     client = serve_client(
-        access_profile,
+        access,
         directory,
         trainer,
         stop_after_job=stop_after_job,
         attributes=attributes,
-        refresh_token=create_profile_reader(profile, access_profile, enrolment),
+        refresh_token=refresh_token,
         get_task_end_time=lambda: end_time,
     )
     run_until_signalled(run_until_first_exit(client, asyncio.sleep(end_time - time.monotonic())))

@@ -8,7 +8,20 @@ from typing import Annotated
 
 import typer
 
-from fedlap.cli import cdn, client, cluster, demo, job, key_holder, model, node, simulate, token, upgrade
+from fedlap.cli import (
+    cdn,
+    client,
+    cluster,
+    demo,
+    issuer,
+    job,
+    key_holder,
+    model,
+    node,
+    simulate,
+    token,
+    upgrade,
+)
 from fedlap.protocol.errors import FedlapError
 
 app = typer.Typer(
@@ -21,6 +34,7 @@ app = typer.Typer(
 app.add_typer(cdn.app, name="cdn")
 app.add_typer(client.app, name="client")
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(issuer.app, name="issuer")
 app.add_typer(job.app, name="job")
 app.add_typer(key_holder.app, name="key-holder")
 app.add_typer(token.app, name="token")

@@ -12,7 +12,7 @@ _PR_SET_DUMPABLE = 4
 def run_node(
     directory: Annotated[Path, typer.Argument(help="A node directory from `cluster init`.")],
 ) -> None:
-    """Run one coordinator, aggregator or key holder until SIGTERM or SIGINT."""
+    """Run one coordinator, aggregator, key holder or issuer until SIGTERM or SIGINT."""
     from fedlap.operations import roles
 
     # A core dump would hold keys, and one that is piped to a handler ignores RLIMIT_CORE.

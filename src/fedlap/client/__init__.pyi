@@ -1,7 +1,12 @@
 from . import events as events
 from .access import AccessProfile as AccessProfile
 from .access import load_access_profile as load_access_profile
+from .attestation import AttestationToken as AttestationToken
+from .attestation import DeviceKey as DeviceKey
+from .attestation import load_device_key as load_device_key
 from .availability import PolledAvailability as PolledAvailability
+from .bootstrap import Bootstrap as Bootstrap
+from .bootstrap import load_bootstrap as load_bootstrap
 from .client import Client as Client
 from .compute.learner import TrainerLearner as TrainerLearner
 from .interfaces import Availability as Availability

@@ -1,10 +1,12 @@
 """Replaces a token that the service refuses, and follows changes of the enrolment."""
 
 import asyncio
+import inspect
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.protocol.privacy import Enrolment
@@ -16,8 +18,8 @@ logger = logging.getLogger(__name__)
 
 __all__ = ["AccessProfile", "TokenHook", "TokenSource", "create_profile_reader", "load_access_profile"]
 
-TokenHook = Callable[[], str | AccessProfile]
-"""Returns a new token, or a profile with a new token and enrolment. It runs on a thread and may block.
+TokenHook = Callable[[], str | AccessProfile | Awaitable[AccessProfile]]
+"""Returns a new token, or a profile with a new token and enrolment. Unless async, it runs on a thread.
 
 It is called after a 401, and while the key holders refuse the credential, which only a profile replaces.
 
@@ -149,7 +151,8 @@ class TokenSource:
             logger.info("asking for a new token: %s", reason)
             self._called_at = time.monotonic()
             self._accepting_urls.clear()
-            self._refresh = asyncio.ensure_future(asyncio.to_thread(hook))
+            call: Any = hook() if inspect.iscoroutinefunction(hook) else asyncio.to_thread(hook)
+            self._refresh = asyncio.ensure_future(call)
         await asyncio.wait([self._refresh])
         refresh, self._refresh = self._refresh, None
         self._final_reason = self._adopt_result(refresh)
@@ -158,16 +161,18 @@ class TokenSource:
         """Return the reason if the hook has no token for this client."""
         self._has_call_failed = False
         try:
-            result = refresh.result()
-            token = result if isinstance(result, str) else result.token
-            client_id = read_unverified_claims(token).sub
+            return self.adopt_profile(refresh.result())
         except UnauthenticatedError as error:
             return str(error) or "refresh_token has no token"
         except Exception as error:
             logger.warning("refresh_token failed, and is called again later: %r", error)
             self._has_call_failed = True
             return None
-        if client_id != self.client_id:
+
+    def adopt_profile(self, result: str | AccessProfile) -> str | None:
+        """Return the reason if `result` is not for this client."""
+        token = result if isinstance(result, str) else result.token
+        if (client_id := read_unverified_claims(token).sub) != self.client_id:
             return f"the new token is for {client_id}, not for {self.client_id}"
         self._token, self._refreshed_at = token, time.monotonic()
         if isinstance(result, AccessProfile) and result.privacy is not None:

@@ -8,6 +8,7 @@ import uvloop
 
 from fedlap.client import events
 from fedlap.client.access import TokenHook, TokenSource
+from fedlap.client.bootstrap import Bootstrap, ProfileRenewer
 from fedlap.client.client import Client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.device import AttributeValues, TaskEndHook
@@ -15,6 +16,7 @@ from fedlap.client.interfaces import Availability
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import Trainer
 from fedlap.codec.warm_up import compile_kernels
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.transport.config import AccessProfile
 from fedlap.transport.http_client import HttpClient, create_client_context
 
@@ -22,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 
 async def serve_client(
-    profile: AccessProfile,
+    profile: AccessProfile | Bootstrap,
     directory: Path,
     trainer: Trainer,
     *,
@@ -40,6 +42,10 @@ async def serve_client(
     suspension_seconds is the longest time for which the system may suspend the process during a catch-up.
     The operator sees `attributes`, such as {"locale": "de-DE"}, so they must not derive from chats.
     """
+    renewer = None
+    if isinstance(profile, Bootstrap):
+        renewer = ProfileRenewer(profile, directory)
+        profile, refresh_token = await renewer.load_profile(), renewer.renew_profile
     tokens = TokenSource(profile.token, refresh_token)
     await asyncio.to_thread(compile_kernels)
     with DiskStore(directory) as store, TrainerLearner(trainer, store) as learner:
@@ -59,13 +65,14 @@ async def serve_client(
                 get_task_end_time=get_task_end_time,
             )
             try:
-                await client.run(stop_after_job)
+                run = client.run(stop_after_job)
+                await (run_until_first_exit(run, renewer.renew_continuously(tokens)) if renewer else run)
             finally:  # A running step can take a minute, and the event loop may be the application's.
                 await asyncio.to_thread(learner.close_threads)
 
 
 def run_client(
-    profile: AccessProfile,
+    profile: AccessProfile | Bootstrap,
     directory: Path,
     trainer: Trainer,
     *,

@@ -36,6 +36,7 @@ from fedlap.protocol.errors import (
     NotFoundError,
     UnavailableError,
 )
+from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.log import Log
 from fedlap.protocol.privacy import EnvelopeKey
@@ -151,7 +152,7 @@ class KeyHolderLeader:
 
     async def get_policy(self, request: None) -> api.PolicyReply:
         count = self._get_enrolments().count_valid_clients(time.time(), self._revocations.subject_count)
-        return replace(self._policy, enrolled_count=count)
+        return replace(self._policy, enrolled_count=count + self.store.state.issuer_counts.active_count)
 
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
         await self._leadership.confirm()
@@ -159,7 +160,8 @@ class KeyHolderLeader:
         costs = await self.store.budgets.summarise_costs(self.store.state, request.account, revoked_subjects)
         if (earlier_count := self.store.state.released_enrolled_count) is None:
             return costs
-        return replace(costs, new_count=max(self._get_enrolments().count - earlier_count, 0))
+        count = self._get_enrolments().count + self.store.state.issuer_counts.device_count
+        return replace(costs, new_count=max(count - earlier_count, 0))
 
     async def check_coverage(self, request: ledger_api.CoverageRequest) -> ledger_api.Coverage:
         await self._leadership.confirm()
@@ -171,6 +173,12 @@ class KeyHolderLeader:
             if request.position >= state.enrolments.position:
                 state = replace(state, enrolled_count=request.count, credentials_summary=request.summary)
             await self.store.write_state(state)
+
+    async def record_issuer_counts(self, request: IssuerCounts) -> IssuerCounts:
+        async with self._lock:
+            counts = self.store.state.issuer_counts.merge_report(request)
+            await self.store.write_state(replace(self.store.state, issuer_counts=counts))
+        return counts
 
     async def create_key(self, request: api.KeyRequest) -> EnvelopeKey:
         """Return a key without a descriptor. A repetition returns the same one until its registration."""

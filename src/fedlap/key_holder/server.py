@@ -21,6 +21,7 @@ from fedlap.key_holder.state import KeyHolderState, decode_state
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.issuer_messages import COUNTS_PATH, IssuerCounts
 from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import (
     NODE_STATUS_PATH,
@@ -59,6 +60,7 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.MASK_SUM_PATH: (api.MaskSumRequest, KeyHolderLeader.read_mask_sum, ["coordinator"]),
     api.CHECK_PATH: (api.CheckRequest, KeyHolderLeader.check_updates, ["aggregator"]),
     api.ENROLLED_COUNT_PATH: (api.EnrolledCount, KeyHolderLeader.record_enrolled_count, ["operator"]),
+    COUNTS_PATH: (IssuerCounts, KeyHolderLeader.record_issuer_counts, ["issuer"]),
     ledger_api.COVERAGE_PATH: (ledger_api.CoverageRequest, KeyHolderLeader.check_coverage, ["coordinator"]),
     ledger_api.CHARGES_PATH: (ledger_api.ChargeChunk, KeyHolderLeader.stage_charges, ["operator"]),
     ledger_api.MERGE_PATH: (ledger_api.MergeRequest, KeyHolderLeader.merge_entries, ["operator"]),
@@ -106,7 +108,7 @@ class KeyHolder:
         routes = [
             *self._replication.routes,
             *self._receiver.routes,
-            web.post(REVOCATIONS_PATH, self._add_revocation, roles=["operator"]),
+            web.post(REVOCATIONS_PATH, self._add_revocation, roles=["operator", "issuer"]),
             web.post(RETURN_PATH, self._merge_revocations, roles=["coordinator"]),
             *(self._create_route(path, *endpoint) for path, endpoint in ENDPOINTS.items()),
             web.get(

@@ -12,6 +12,7 @@ from fedlap.aggregation.noise import list_draw_rounds
 from fedlap.key_holder.ledger_entries import RoundKey
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
+from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.protocol.log import LogReference
@@ -115,6 +116,7 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     revocation_log: LogReference[str] = LogReference()
     enrolled_count: int = 0
     credentials_summary: CredentialSummary = CredentialSummary()
+    issuer_counts: IssuerCounts = IssuerCounts()
     released_enrolled_count: int | None = None
     """The clients that had ever been enrolled at the latest release."""
 

@@ -17,6 +17,13 @@ from .drain import drain_aggregator as drain_aggregator
 from .gguf_export import ExportedFile as ExportedFile
 from .gguf_export import apply_delta as apply_delta
 from .gguf_export import export_gguf as export_gguf
+from .issuers import configure_issuer as configure_issuer
+from .issuers import create_issuer as create_issuer
+from .issuers import distrust_attester as distrust_attester
+from .issuers import get_issuer_status as get_issuer_status
+from .issuers import revoke_devices as revoke_devices
+from .issuers import trust_attester as trust_attester
+from .issuers import write_bootstrap_file as write_bootstrap_file
 from .job_file import validate_job_file as validate_job_file
 from .jobs import ExportedVersion as ExportedVersion
 from .jobs import JobNotFinishedError as JobNotFinishedError

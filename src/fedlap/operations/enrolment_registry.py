@@ -12,6 +12,7 @@ from fedlap.operations.topology import TOPOLOGY_FILE_NAME, read_topology_file
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
+from fedlap.security.generations import DEVICE_PREFIX
 from fedlap.security.tokens import TokenClaims
 from fedlap.storage.durable import SECRET_FILE_MODE
 from fedlap.storage.locks import wait_for_directory_lock
@@ -168,7 +169,7 @@ def record_revocation(directory: Path, *entries: str, chunk_ids: Iterable[str] =
     except (FileNotFoundError, PermissionError, InvalidInputError):
         return
     subjects = [entry for entry in entries if entry.startswith("subject:")]
-    others = [entry for entry in entries if not entry.startswith("subject:")]
+    others = [entry for entry in entries if not entry.startswith(("subject:", DEVICE_PREFIX))]
     client_ids, token_ids = ([entry.partition(":")[2] for entry in group] for group in (subjects, others))
     with _change_registry(directory, client_ids, token_ids) as connection:
         _insert_rows(connection, "subject", list(zip(subjects)))

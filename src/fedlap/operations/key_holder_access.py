@@ -1,6 +1,5 @@
 """What key holders hand out: access for the operator's nodes, and enrolments for clients."""
 
-import hmac
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
@@ -13,6 +12,7 @@ from fedlap.operations.enrolment_registry import record_enrolments
 from fedlap.protocol.privacy import Enrolment, PrivacyPolicy
 from fedlap.security.authority import Authority
 from fedlap.security.certificates import NODE_LIFETIME
+from fedlap.security.credentials import CredentialIssuer
 from fedlap.security.roles import Role
 from fedlap.security.signing_keys import encode_raw_public_key
 from fedlap.security.tokens import GRANT_SUBJECTS, TokenClaims, read_unverified_claims
@@ -58,23 +58,24 @@ def create_grant(
     )
 
 
+def create_enrolment(policy: PrivacyPolicy, authority: Authority) -> Enrolment:
+    """Return one without a credential."""
+    identity_keys = tuple(encode_raw_public_key(key.public) for key in authority.rings["identity"].keys)
+    return Enrolment(**msgspec.structs.asdict(policy), identity_keys=identity_keys)
+
+
 class Enroller:
-    def __init__(self, policy: PrivacyPolicy, authority: Authority) -> None:
-        self._issuer = authority.create_token_issuer()
-        self._sample_key = bytes.fromhex(authority.sample_key)
+    def __init__(self, policy: PrivacyPolicy, authority: Authority, records_enrolments: bool = True) -> None:
+        enrolment = create_enrolment(policy, authority)
+        self._issuer = CredentialIssuer(authority.create_token_issuer(), authority.sample_key, enrolment)
+        self._records_enrolments = records_enrolments
         self._unrecorded_claims: defaultdict[str, list[TokenClaims]] = defaultdict(list)
-        self._enrolment = Enrolment(
-            **msgspec.structs.asdict(policy),
-            identity_keys=tuple(
-                encode_raw_public_key(key.public) for key in authority.rings["identity"].keys
-            ),
-        )
 
     def enrol_client(self, client_id: str, lifetime_seconds: float) -> Enrolment:
-        set_key = hmac.digest(self._sample_key, b"evaluation set " + client_id.encode(), "sha256")[:16].hex()
-        credential = self._issuer.issue_token("device", client_id, lifetime_seconds, set_key=set_key)
-        self._unrecorded_claims[client_id].append(read_unverified_claims(credential))
-        return msgspec.structs.replace(self._enrolment, credential=credential)
+        enrolment = self._issuer.enrol_client(client_id, lifetime_seconds)
+        if self._records_enrolments:
+            self._unrecorded_claims[client_id].append(read_unverified_claims(enrolment.credential))
+        return enrolment
 
     def record_clients(self, directory: Path, client_ids: Sequence[str]) -> None:
         """Add `client_ids`, which have received their enrolments, to the registry in `directory`."""

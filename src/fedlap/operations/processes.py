@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
+from fedlap.issuer.config import is_issuer_directory
 from fedlap.operations.addresses import is_loopback_host
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import (
@@ -21,6 +22,7 @@ from fedlap.operations.provisioning import (
 )
 from fedlap.operations.upgrade import upgrade_before_start
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableError
+from fedlap.security.generations import ISSUER_NAME
 
 _STOP_TIMEOUT_SECONDS = 15.0
 _POLL_SECONDS = 0.05
@@ -98,7 +100,7 @@ class NodeProcesses:
                 statuses = (await client.get_node_statuses()).values()
                 if exits := self.reap_exited_nodes():
                     raise FedlapError("; ".join(exits.values()))
-                pending = {"a leader", *node_ids}
+                pending = {"a leader", *node_ids} - {ISSUER_NAME}
                 for status in statuses:
                     if not isinstance(status, UnavailableError) and status.replica.role != "recovering":
                         pending.discard(status.replica.node_id)
@@ -138,6 +140,9 @@ async def run_local_cluster(directory: Path, report: Callable[[str], None]) -> N
         for peer in peers:
             nodes.start_node(peer.node_id)
             report(f"{peer.node_id}  {peer.url}  log: {nodes.get_log_path(peer.node_id)}")
+        if is_issuer_directory(get_node_directory(directory, ISSUER_NAME)):
+            nodes.start_node(ISSUER_NAME)
+            report(f"{ISSUER_NAME}  log: {nodes.get_log_path(ISSUER_NAME)}")
         await _wait_without_timeout(nodes, report)
         report("The cluster is ready. Stop it with Ctrl-C.")
         while True:

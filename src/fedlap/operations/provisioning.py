@@ -10,11 +10,13 @@ from typing import Any, TypeVar, cast
 
 import yarl
 
+from fedlap.issuer.config import is_issuer_directory
 from fedlap.operations.addresses import choose_listen_host
 from fedlap.operations.demo_policy import find_demo_terms, refuse_demo_terms
 from fedlap.operations.enrolment_registry import list_revocations, load_enrolments
 from fedlap.operations.enrolment_report import UNSENT_COUNT_WARNING, send_enrolments
 from fedlap.operations.host_names import normalise_url
+from fedlap.operations.issuer_files import PartyDefinition, write_issuer_files
 from fedlap.operations.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.node_certificates import (
     build_trust_bundle,
@@ -25,6 +27,7 @@ from fedlap.operations.node_certificates import (
 from fedlap.operations.os_errors import convert_os_errors
 from fedlap.operations.topology import TOPOLOGY_FILE_NAME, Topology, read_topology_file
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlap.protocol.issuer_messages import Scope
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.runtime.config import (
     NODE_FILE_NAME,
@@ -37,6 +40,7 @@ from fedlap.runtime.config import (
 )
 from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file, write_node_credentials
+from fedlap.security.generations import ISSUER_NAME
 from fedlap.security.machines import GRANT_NAME
 from fedlap.security.roles import NODE_ROLES, Role
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
@@ -164,6 +168,31 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     urls = tuple(peer.url for peer in topology.coordinators)
     write_access_profile(profile_path, AccessProfile(urls, trust_bundle, token))
     _write_definition(directory, topology, authority)
+    refresh_issuer(directory)
+
+
+def get_issuer_owner(directory: Path) -> Path:
+    """Key holders inside a cluster's directory share that cluster's issuer."""
+    path = Path(os.path.abspath(directory))
+    return path.parent if path.name == KEY_HOLDER_DIRECTORY_NAME and has_authority(path.parent) else directory
+
+
+def load_parties(directory: Path) -> dict[Scope, PartyDefinition]:
+    """Return the cluster and the key holders that are in `directory`, by what their issuer issues."""
+    parties: dict[Scope, PartyDefinition] = {}
+    for path in (directory, *filter(has_topology, [directory / KEY_HOLDER_DIRECTORY_NAME])):
+        topology, authority = load_topology(path), load_authority(path)
+        bundle = build_trust_bundle(_load_node_configs(path, topology), authority)
+        scope: Scope = "credential" if topology.key_holder_policy else "token"
+        parties[scope] = PartyDefinition(path, topology, authority, bundle)
+    return parties
+
+
+def refresh_issuer(directory: Path) -> None:
+    """Give the issuer of `directory`, if it has one, the current keys and policy."""
+    directory = get_issuer_owner(directory)
+    if is_issuer_directory(path := get_node_directory(directory, ISSUER_NAME)):
+        write_issuer_files(path, load_authority(directory), load_parties(directory))
 
 
 def validate_directory(
@@ -272,14 +301,15 @@ class ProfileIssuer:
     """Creates access profiles. It reads the cluster directory only once."""
 
     @convert_os_errors()
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, *, records_enrolments: bool = True) -> None:
+        """Without `records_enrolments` it keeps nothing per client, so the registry learns no expiry."""
         self._topology, authority = load_topology(directory), load_authority(directory)
         self._authority = authority
         self._key_holder_directory = directory / KEY_HOLDER_DIRECTORY_NAME
         self._enroller = None
         for topology in list_topologies(directory)[1:]:
             policy = topology.key_holder_policy or PrivacyPolicy()
-            self._enroller = Enroller(policy, load_authority(self._key_holder_directory))
+            self._enroller = Enroller(policy, load_authority(self._key_holder_directory), records_enrolments)
         self._token_issuer = authority.create_token_issuer()
         self._trust_bundle = build_trust_bundle(_load_node_configs(directory, self._topology), authority)
 

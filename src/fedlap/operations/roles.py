@@ -6,6 +6,7 @@ import os
 import signal
 from pathlib import Path
 
+from fedlap.issuer.config import is_issuer_directory
 from fedlap.protocol.errors import FedlapError
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.logs import configure_logging
@@ -30,6 +31,10 @@ def _upgrade_credentials(config: NodeConfig) -> None:
 
 def run_node(directory: Path) -> None:
     """Run the node in `directory` until a signal ends it. Only its own role's code is imported."""
+    if is_issuer_directory(directory):
+        from fedlap.issuer.server import run_issuer
+
+        return run_until_signalled(run_issuer(directory))
     role = (config := load_node_config(directory)).role
     configure_logging()
     _upgrade_credentials(config)

@@ -37,7 +37,10 @@ async def serve_routes(
     node: NodeContext, routes: Iterable[web.RouteDef], is_ready: Callable[[], bool]
 ) -> AsyncIterator[None]:
     """Serve `routes`, each to the roles that `protect_route` describes."""
-    config, monitoring_routes = node.config, _create_monitoring_routes(node, is_ready)
+    config, monitoring_routes = (
+        node.config,
+        create_monitoring_routes(node.config.node_id, node.metrics, is_ready),
+    )
     async with serve_port(node, config.port, (*routes, *monitoring_routes), node.metrics):
         logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
         yield
@@ -67,8 +70,10 @@ class _HealthCollector(Collector):
         return (item for item in self.registry.collect() if item.name.startswith(_HEALTH_METRIC_PREFIXES))
 
 
-def _create_monitoring_routes(node: NodeContext, is_ready: Callable[[], bool]) -> list[web.RouteDef]:
-    readiness = Gauge("fedlap_ready", "1 while /readyz succeeds.", registry=node.metrics)
+def create_monitoring_routes(
+    node_id: str, metrics: CollectorRegistry, is_ready: Callable[[], bool]
+) -> list[web.RouteDef]:
+    readiness = Gauge("fedlap_ready", "1 while /readyz succeeds.", registry=metrics)
     readiness.set_function(is_ready)
 
     async def get_health(request: web.Request) -> web.Response:
@@ -76,11 +81,11 @@ def _create_monitoring_routes(node: NodeContext, is_ready: Callable[[], bool]) -
 
     async def get_readiness(request: web.Request) -> web.Response:
         if not is_ready():
-            raise UnavailableError(f"{node.config.node_id} is not ready")
+            raise UnavailableError(f"{node_id} is not ready")
         return web.Response(text="ok\n")
 
     async def get_metrics(request: web.Request) -> web.Response:
-        registry = _HealthCollector(node.metrics) if request[HEALTH_ONLY_KEY] else node.metrics
+        registry = _HealthCollector(metrics) if request[HEALTH_ONLY_KEY] else metrics
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     return [

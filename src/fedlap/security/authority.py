@@ -1,9 +1,11 @@
 """The cluster's secret keys, their rotation, and the credentials derived from them for a node."""
 
+import hmac
 import secrets
 from typing import Literal, Self
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.privacy import Key
@@ -13,9 +15,16 @@ from fedlap.security.certificates import (
     create_certificate_authority,
     issue_signing_certificate,
 )
+from fedlap.security.generations import ISSUER_NAME
 from fedlap.security.machines import GRANT_NAME, REPLACEMENT_PREFIX, MachineId, create_serial
 from fedlap.security.roles import ROLES, NodeRole
-from fedlap.security.signing_keys import KeyPair, create_signing_key, encode_public_key, load_signing_key
+from fedlap.security.signing_keys import (
+    KeyPair,
+    create_signing_key,
+    encode_private_key,
+    encode_public_key,
+    load_signing_key,
+)
 from fedlap.security.tokens import TokenIssuer, TokenKey
 
 KeyKind = Literal["certificate", "token", "identity"]
@@ -116,6 +125,10 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         own_token_keys = tuple(
             TokenKey(name="cluster", public_key=key.public, roles=ROLES) for key in self.rings["token"].keys
         )
+        issuer_keys = tuple(
+            TokenKey(name=ISSUER_NAME, public_key=derive_issuer_key(key).public, roles=("device", "issuer"))
+            for key in self.rings["token"].keys
+        )
         return NodeCredentials(
             token=self.create_token_issuer().issue_token(
                 role,
@@ -126,7 +139,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             ),
             proof_private_key=machine_key.private,
             machine_certificate=machine_key.public,
-            token_keys=own_token_keys + self.external_token_keys,
+            token_keys=own_token_keys + issuer_keys + self.external_token_keys,
             identity_public_keys=tuple(key.public for key in identity.keys) if identity else (),
             identity_private_key=identity.active_key.private if identity else "",
             manifest_key=issue_signing_certificate(issuer, node_id) if role != "aggregator" else None,
@@ -152,6 +165,13 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         return msgspec.structs.replace(
             self, rings=self.rings | {kind: ring}, retired_certificates=self.retired_certificates + retired
         )
+
+
+def derive_issuer_key(token_key: KeyPair) -> KeyPair:
+    """Nodes trust it for devices only. A new issuer thus needs no deployment, and its key rotates too."""
+    seed = hmac.digest(load_signing_key(token_key.private).private_bytes_raw(), b"issuer key", "sha256")
+    key = Ed25519PrivateKey.from_private_bytes(seed)
+    return KeyPair(encode_public_key(key.public_key()), encode_private_key(key))
 
 
 def create_authority(*, has_identity_key: bool = False) -> Authority:

@@ -15,18 +15,19 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
 from fedlap.protocol.encoding import IDENTIFIER_SYNTAX, Identifier
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
+from fedlap.security.generations import list_token_keys, parse_generation
 from fedlap.security.machines import GRANT_NAME, REPLACEMENT_PREFIX, MachineId, MachineList, parse_machine_id
 from fedlap.security.roles import NODE_ROLES, Role
+from fedlap.security.signing_keys import MIN_RSA_KEY_BITS
 
 AUDIENCE = "fedlap"
 DEFAULT_LIFETIME_SECONDS = 365 * 86_400
 GRANT_SUBJECTS: dict[Role, str] = {"coordinator": "coordinators", "aggregator": "aggregators"}
 _MAX_CACHED_TOKENS = 65_536
-_MIN_RSA_KEY_BITS = 2048
 _TOKEN_PATTERN = re.compile(r"eyJ[\w-]+\.eyJ[\w-]+\.[\w-]+")
 _MAX_ENTRY_LENGTH = 1000
 _PROOF_SEPARATOR = "~"
-_DECODING_ERRORS = (jwt.PyJWTError, msgspec.ValidationError, UnicodeError, RecursionError)
+DECODING_ERRORS = (jwt.PyJWTError, msgspec.ValidationError, UnicodeError, RecursionError)
 # An issuer sets `nbf` from its own clock, and the token is used at once.
 _NOT_BEFORE_LEEWAY_SECONDS = 300
 
@@ -81,6 +82,9 @@ def validate_revocation(entry: str) -> None:
             f"the revocation holds a whole token: revoke token:{claims.jti} or subject:{claims.sub} instead"
         )
     kind, _, value = entry.partition(":")
+    client_id, _, generation = value.partition("@")
+    if kind == "device" and parse_generation(generation):
+        kind, value = "subject", client_id
     if kind == "subject":
         try:
             msgspec.convert(value, Identifier)
@@ -103,9 +107,9 @@ def load_public_key(public_key_pem: str) -> jwt.Key:
         return jwt.Key.load(key, "EdDSA")
     if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
         return jwt.Key.load(key, "ES256")
-    if isinstance(key, rsa.RSAPublicKey) and key.key_size >= _MIN_RSA_KEY_BITS:
+    if isinstance(key, rsa.RSAPublicKey) and key.key_size >= MIN_RSA_KEY_BITS:
         return jwt.Key.load(key, "RS256")
-    raise InvalidInputError(f"public_key must be Ed25519, P-256, or RSA of at least {_MIN_RSA_KEY_BITS} bits")
+    raise InvalidInputError(f"public_key must be Ed25519, P-256, or RSA of at least {MIN_RSA_KEY_BITS} bits")
 
 
 class TokenIssuer:
@@ -226,7 +230,11 @@ class TokenVerifier:
         if identity.role in NODE_ROLES:
             machine_id = parse_machine_id(identity.token_id)
             return machine_id is None or self._is_machine_revoked(machine_id)
-        return any(map(self._has_revocation, (f"token:{identity.token_id}", f"subject:{identity.subject}")))
+        if (generation := parse_generation(identity.token_id)) and self.machines.get_latest_id(
+            generation
+        ) != generation:
+            return True
+        return any(map(self._has_revocation, list_token_keys(identity.subject, identity.token_id)))
 
     def _is_machine_revoked(self, machine_id: MachineId) -> bool:
         is_replaced = self.machines.get_latest_id(machine_id) != machine_id
@@ -252,7 +260,7 @@ class TokenVerifier:
                 claims = msgspec.convert(payload, TokenClaims)
             except (jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
                 continue
-            except _DECODING_ERRORS as error:
+            except DECODING_ERRORS as error:
                 reason = f"invalid token: {error}"
                 continue
             if (role := claims.role) in trusted_key.roles:
@@ -260,6 +268,8 @@ class TokenVerifier:
                     self._verify_proof(proof, claims.proof_key or "")
                 if role in NODE_ROLES:
                     self.admit_machine(_require_machine_id(claims))
+                # Most tokens have one signer, so its key is tried first.
+                self._keys = sorted(self._keys, key=lambda item: item[0] is not trusted_key)
                 return Identity(role, claims.sub, claims.jti), claims.exp
             reason = f"token key {trusted_key.name} may not grant role {role}"
         raise UnauthenticatedError(reason)
@@ -267,7 +277,7 @@ class TokenVerifier:
     def _verify_proof(self, proof: str, proof_key: str) -> None:
         try:
             jwt.decode(proof, load_public_key(proof_key), audience=self._origins)
-        except (*_DECODING_ERRORS, InvalidInputError) as error:
+        except (*DECODING_ERRORS, InvalidInputError) as error:
             raise UnauthenticatedError(
                 f"the token has no valid proof for {' or '.join(self._origins)}: {error}"
             ) from error

@@ -1,11 +1,11 @@
-"""The access profile of a client or an operator."""
+"""The access profile of a client or an operator, and a fleet's bootstrap file."""
 
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
-from fedlap.protocol.privacy import Enrolment
+from fedlap.protocol.privacy import Enrolment, PrivacyPolicy
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 
 HttpsUrl = Annotated[str, msgspec.Meta(pattern=r"^https://\S+[^/\s]$")]
@@ -28,6 +28,37 @@ class EnrolmentFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     privacy: Enrolment
     format_version: Literal[1] = 1
+
+
+class IssuerAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    url: HttpsUrl
+    ca_certificate: str
+
+
+class KeyHolderSection(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    issuer: IssuerAddress
+    policy: PrivacyPolicy
+    """The weakest one that a device follows, whatever the issuer sends."""
+
+
+class OperatorSection(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    coordinator_urls: Annotated[tuple[HttpsUrl, ...], msgspec.Meta(min_length=1)]
+    ca_certificate: str
+    issuer: IssuerAddress
+
+
+class BootstrapFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The public file with which every device of a fleet enrols. Each party writes its own section."""
+
+    format_version: Literal[1] = 1
+    key_holders: KeyHolderSection | None = None
+    operator: OperatorSection | None = None
+
+    def describe_missing_part(self) -> str | None:
+        if self.key_holders and self.operator:
+            return None
+        party = "operator" if self.key_holders else "key holders"
+        return f"is incomplete until `fedlap issuer bootstrap` adds the section of the {party}"
 
 
 def load_access_profile(path: Path, enrolment_path: Path | None = None) -> AccessProfile:

@@ -69,7 +69,7 @@ class OperatorApi:
             web.post(api.JOB_ACTION_PATH, self._control_job, roles=_JOB_ROLES),
             web.put(api.OPERATOR_BLOB_PATH, self._stage_blob, roles=_JOB_ROLES),
             web.put(api.BLOB_SEGMENT_PATH, self._stage_segment, roles=_JOB_ROLES),
-            web.post(REVOCATIONS_PATH, self._add_revocation, roles=["operator"]),
+            web.post(REVOCATIONS_PATH, self._add_revocation, roles=["operator", "issuer"]),
             web.post(api.DRAIN_PATH, self._drain_aggregator, roles=["operator"]),
         ]
 

@@ -15,6 +15,7 @@ from fedlap.runtime.node import NodeContext
 from fedlap.runtime.revocations.store import RevocationStore
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_all
+from fedlap.security.generations import list_lookup_keys
 from fedlap.security.roles import NODE_ROLES
 from fedlap.security.signed_revocations import split_entries, verify_chunk
 from fedlap.security.tokens import Identity
@@ -78,7 +79,7 @@ class RevocationReceiver:
                 await asyncio.sleep(_START_POLL_SECONDS)
             if (entries := await load_recorded_entries()) is not None:
                 for part in await asyncio.to_thread(split_entries, entries, 0) if entries else ():
-                    recorded_entries.update(part)
+                    recorded_entries.update(list_lookup_keys(part))
                     self.node.verifier.machines.record_entries(part)
                     await asyncio.sleep(0)
                 self.store.record_list()

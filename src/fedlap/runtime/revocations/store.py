@@ -13,6 +13,7 @@ from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.revocation_messages import CHUNK_PATH, LIST_PATH, Chunk, ListStatus
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.security.generations import list_lookup_keys
 from fedlap.security.machines import MachineList
 from fedlap.security.signed_revocations import VerifiedChunk, verify_chunk
 from fedlap.storage.durable import SECRET_FILE_MODE, create_directory_durably, write_file_durably
@@ -47,7 +48,7 @@ class RevocationStore:
         self._machines = machines
         self.chunks: dict[str, VerifiedChunk] = {}
         self._chunk_counts: Counter[str] = Counter()
-        """By entry."""
+        """By lookup key."""
         self.has_list = False
         """The node has received a list, which may have been empty."""
         self.unread_paths: list[Path] = [directory]
@@ -62,13 +63,13 @@ class RevocationStore:
     def add_chunk(self, chunk: VerifiedChunk) -> None:
         if chunk.chunk_id not in self.chunks:
             self.chunks[chunk.chunk_id] = chunk
-            self._chunk_counts.update(chunk.entries)
+            self._chunk_counts.update(list_lookup_keys(chunk.entries))
             self._machines.record_entries(chunk.entries)
             self._request_save()
 
     def remove_chunks(self, chunk_ids: Iterable[str]) -> None:
         for chunk_id in self.chunks.keys() & chunk_ids:
-            for entry in self.chunks.pop(chunk_id).entries:
+            for entry in list_lookup_keys(self.chunks.pop(chunk_id).entries):
                 if (count := self._chunk_counts.pop(entry)) > 1:
                     self._chunk_counts[entry] = count - 1
             self._request_save()

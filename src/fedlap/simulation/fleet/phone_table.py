@@ -18,7 +18,7 @@ class PhoneTable:
     def __init__(self, run: RunDirectory, path: Path) -> None:
         """`path` has rows of RunPlan.create_phone_table."""
         self._run, self.plan, self._rows = run, run.load_plan(), np.load(path)
-        self._issuer = ProfileIssuer(run.cluster_directory)
+        self._issuer = ProfileIssuer(run.cluster_directory, records_enrolments=False)
         self._tokens: list[str | None] = [None] * len(self._rows)
 
     def __len__(self) -> int:

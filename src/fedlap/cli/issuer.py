@@ -1,0 +1,178 @@
+"""`fedlap issuer`: set up and control the server at which devices enrol themselves."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from fedlap.cli.options import DEFAULT_CLUSTER_DIRECTORY, JsonOption
+from fedlap.protocol.wording import format_count
+
+app = typer.Typer(help="Let attested devices enrol themselves.", no_args_is_help=True)
+
+_REDEPLOY_INSTRUCTION = "Copy the issuer's directory, without `data`, to its host and restart it."
+
+DirectoryOption = Annotated[
+    Path,
+    typer.Option(
+        "--directory",
+        "--cluster",
+        envvar="FEDLAP_CLUSTER",
+        help="The cluster's directory, or that of separate key holders.",
+    ),
+]
+MaxDevicesOption = Annotated[
+    int | None, typer.Option(min=-1, help="Limit on the devices ever enrolled. Default and -1: none.")
+]
+MaxRateOption = Annotated[
+    int | None, typer.Option(min=-1, help="Limit on new devices per hour. Default and -1: none.")
+]
+HoursOption = Annotated[
+    float | None, typer.Option(min=0.002, max=720, help="Lifetime of tokens and credentials. Default: 48.")
+]
+UrlOption = Annotated[
+    str | None, typer.Option(help="https://HOST[:PORT] for devices, if a TCP proxy forwards to the issuer.")
+]
+AttesterName = Annotated[str, typer.Argument(help="Your name for the roots or the service.")]
+
+
+def _collect_settings(
+    max_devices: int | None, max_rate: int | None, hours: float | None, url: str | None
+) -> dict[str, Any]:
+    settings = {
+        "max_devices": max_devices,
+        "max_devices_per_hour": max_rate,
+        "lifetime_seconds": hours and hours * 3600,
+        "url": url,
+    }
+    return {key: None if value == -1 else value for key, value in settings.items() if value is not None}
+
+
+@app.command("init")
+def create_issuer(
+    address: Annotated[str, typer.Argument(help="The issuer's HOST[:PORT].")] = "127.0.0.1",
+    max_devices: MaxDevicesOption = None,
+    max_devices_per_hour: MaxRateOption = None,
+    hours: HoursOption = None,
+    url: UrlOption = None,
+    directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Create an issuer. That of key holders issues credentials, and that of a cluster issues tokens."""
+    from fedlap.operations import issuers
+
+    path = issuers.create_issuer(
+        directory, address, **_collect_settings(max_devices, max_devices_per_hour, hours, url)
+    )
+    typer.echo(f"issuer  {issuers.load_issuer_settings(directory).url}  {path}")
+    typer.echo("Run `fedlap issuer trust` and `issuer bootstrap`. Start it with `fedlap node DIRECTORY`.")
+
+
+@app.command("set")
+def configure_issuer(
+    max_devices: MaxDevicesOption = None,
+    max_devices_per_hour: MaxRateOption = None,
+    hours: HoursOption = None,
+    url: UrlOption = None,
+    directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Change the given settings, and renew the issuer's certificate."""
+    from fedlap.operations import issuers
+
+    issuers.configure_issuer(directory, **_collect_settings(max_devices, max_devices_per_hour, hours, url))
+    typer.echo(_REDEPLOY_INSTRUCTION + " Devices need a new bootstrap file." * bool(url))
+
+
+@app.command("trust")
+def trust_attester(
+    name: AttesterName,
+    pem_file: Annotated[
+        Path, typer.Argument(help="Root certificates, or an attestation service's public key.")
+    ],
+    id_field: Annotated[
+        str | None,
+        typer.Option(
+            help="What names a device: commonName (default) or serialNumber; a token's claim (sub)."
+        ),
+    ] = None,
+    audience: Annotated[str | None, typer.Option(help="A token's `aud`. Default: fedlap-enrolment.")] = None,
+    claim: Annotated[
+        list[str] | None, typer.Option(metavar="NAME=VALUE", help="A claim that a token needs. Repeatable.")
+    ] = None,
+    directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Enrol the devices that these roots have certified, or that this service attests."""
+    from fedlap.operations import issuers
+
+    claims = dict(item.split("=", 1) for item in claim or () if "=" in item)
+    if len(claims) < len(claim or ()):
+        raise typer.BadParameter("each --claim needs NAME=VALUE, and a name of its own")
+    issuers.trust_attester(directory, name, pem_file, id_field, audience, claims)
+    typer.echo(_REDEPLOY_INSTRUCTION)
+
+
+@app.command("distrust")
+def distrust_attester(name: AttesterName, directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
+    """Stop enrolling and renewing the devices of these roots or this service."""
+    from fedlap.operations import issuers
+
+    issuers.distrust_attester(directory, name)
+    typer.echo(_REDEPLOY_INSTRUCTION)
+
+
+@app.command("bootstrap")
+def write_bootstrap_file(
+    output: Annotated[Path, typer.Argument(help="The file to write or complete. It holds no secret.")],
+    directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Write your part of the file with which every device runs `fedlap client --bootstrap`."""
+    from fedlap.operations import issuers
+
+    missing_part = issuers.write_bootstrap_file(directory, output).describe_missing_part()
+    typer.echo(f"Wrote {output}." + (f" It {missing_part}." if missing_part else ""))
+
+
+@app.command("status")
+def show_status(directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False) -> None:
+    """Show the issuer's counts and its problems, which give exit status 1."""
+    from fedlap.operations import issuers
+    from fedlap.protocol.encoding import encode_message
+
+    status = asyncio.run(issuers.get_issuer_status(directory))
+    caps = [
+        "none" if cap is None else f"{cap:,}" for cap in (status.max_devices, status.max_devices_per_hour)
+    ]
+    lines = [
+        f"Devices: {status.device_count:,} enrolled, {status.active_count:,} active, "
+        f"{status.revoked_count:,} revoked.",
+        f"Cap on devices: {caps[0]}. Cap per hour: {caps[1]}. "
+        f"Lifetime: {status.lifetime_seconds / 3600:g} h.",
+    ]
+    if status.lost_count:
+        lines.append(
+            f"The disk has lost {format_count(status.lost_count, 'device')}, which the caps include."
+        )
+    lines += [f"Problem: {problem}" for problem in status.problems] or ["No problems."]
+    typer.echo(encode_message(status) if as_json else "\n".join(lines))
+    raise typer.Exit(1 if status.problems else 0)
+
+
+@app.command("revoke")
+def revoke_devices(
+    client_id: Annotated[str | None, typer.Argument(help="The device's client id.")] = None,
+    devices: Annotated[Path | None, typer.Option(help="A file with one client id per line.")] = None,
+    urgent: Annotated[
+        bool, typer.Option("--urgent", help="Also refuse the tokens and credentials that they have now.")
+    ] = False,
+    directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Stop the renewals of devices, permanently."""
+    from fedlap.operations import issuers
+    from fedlap.operations.client_lists import read_client_ids
+
+    if (client_id is None) == (devices is None):
+        raise typer.BadParameter("give either a CLIENT_ID or --devices FILE")
+    client_ids = read_client_ids(devices) if devices else [str(client_id)]
+    status = asyncio.run(issuers.revoke_devices(directory, client_ids, is_urgent=urgent))
+    delay = f" Without --urgent, issued tokens last up to {status.lifetime_seconds / 3600:g} h longer."
+    typer.echo(f"Revoked {format_count(len(client_ids), 'device')}.{'' if urgent else delay}")

@@ -1,0 +1,87 @@
+"""The files of an issuer's directory."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import Count, Identifier
+from fedlap.protocol.issuer_messages import Lifetime, Scope
+from fedlap.protocol.privacy import Enrolment
+from fedlap.security.generations import ISSUER_NAME
+from fedlap.security.machines import MachineId
+from fedlap.transport.config import HttpsUrl
+
+SETTINGS_FILE_NAME = "issuer.toml"
+REVOKED_FILE_NAME = "revoked.txt"
+"""One client id per line. `issuer revoke` writes it outside `data`, so that a replacement has it."""
+
+
+class CertificateRoots(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="certificate"):
+    certificates: str
+    """PEM text."""
+    id_field: Literal["commonName", "serialNumber"] = "commonName"
+    """The attribute of a device certificate's subject name that identifies the device."""
+
+
+class AttestationService(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="service"):
+    public_key: str
+    """PEM text."""
+    id_field: str = "sub"
+    """The claim that identifies the device."""
+    audience: str = "fedlap-enrolment"
+    claims: dict[str, str] = msgspec.field(default_factory=dict)
+    """Further claims that a token must have, such as `iss` or the service's verdict."""
+
+
+class IssuerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The content of issuer.toml."""
+
+    format_version: Literal[1] = 1
+    listen_host: str
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+    url: HttpsUrl
+    lifetime_seconds: Lifetime = 48 * 3600.0
+    """Clients renew after half of it, so the other half is the outage that none of them notices."""
+    max_devices: Count | None = None
+    max_devices_per_hour: Annotated[int, msgspec.Meta(ge=1, le=2**53)] | None = None
+    """Both limit new devices only. None is no limit."""
+    lost_revocation_count: Count = 0
+    """Revocations that nobody can repeat after the loss of every copy. It counts towards the generation."""
+    trusted: dict[Identifier, CertificateRoots | AttestationService] = msgspec.field(default_factory=dict)
+
+
+class Party(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The key holders or the coordinators, with the key whose device tokens they accept."""
+
+    urls: tuple[HttpsUrl, ...]
+    ca_certificate: str
+    private_key: str
+
+
+class IssuerCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The content of an issuer's credentials.toml. No node accepts a user's or node's token from its keys."""
+
+    format_version: Literal[1] = 1
+    authority_id: str
+    parties: Annotated[dict[Scope, Party], msgspec.Meta(min_length=1)]
+    enrolment: Enrolment = Enrolment()
+    sample_key: str = ""
+    """Both are the key holders', for the scope "credential"."""
+
+    @property
+    def administration_key(self) -> str:
+        """The private key that signs the tokens of `fedlap issuer` commands."""
+        return self.parties[min(self.parties)].private_key
+
+    def get_generation_id(self, generation: int) -> MachineId:
+        return MachineId(ISSUER_NAME, self.authority_id, generation)
+
+
+def is_issuer_directory(directory: Path) -> bool:
+    return (directory / SETTINGS_FILE_NAME).exists()
+
+
+def read_revoked_ids(directory: Path) -> list[str]:
+    path = directory / REVOKED_FILE_NAME
+    return path.read_text("utf-8-sig").split() if path.exists() else []

@@ -1,0 +1,169 @@
+"""The issuer's process."""
+
+import contextlib
+import logging
+from concurrent.futures import Executor, ThreadPoolExecutor
+from pathlib import Path
+
+from aiohttp import web
+from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector
+
+from fedlap.issuer.attestation import AttestationVerifier
+from fedlap.issuer.challenges import Challenges
+from fedlap.issuer.config import SETTINGS_FILE_NAME, IssuerCredentials, IssuerSettings, read_revoked_ids
+from fedlap.issuer.registry import REGISTRY_FILE_NAME, DeviceRegistry
+from fedlap.issuer.reporter import Reporter
+from fedlap.protocol import issuer_messages as api
+from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.revocation_messages import MAX_MESSAGE_SIZE_BYTES
+from fedlap.runtime.config import CREDENTIALS_FILE_NAME
+from fedlap.runtime.cpus import count_usable_cpus
+from fedlap.runtime.server import create_monitoring_routes
+from fedlap.security.credentials import CredentialIssuer
+from fedlap.security.generations import ISSUER_NAME, create_token_id
+from fedlap.security.roles import USER_ROLES, Role
+from fedlap.security.signing_keys import encode_public_key, load_signing_key
+from fedlap.security.tokens import TokenIssuer, TokenKey, TokenVerifier
+from fedlap.storage.locks import lock_directory
+from fedlap.storage.toml_files import load_toml_file
+from fedlap.transport.access import PUBLIC, protect_route
+from fedlap.transport.server import create_response, create_server_context, read_message, serve_https
+
+_MAX_REQUEST_SIZE_BYTES = 32 * 2**10
+# A problem's text names internal hosts, and anyone can send a request.
+_PUBLIC_PROBLEM = "the issuer is not ready for this device; `fedlap issuer status` says why"
+
+logger = logging.getLogger(__name__)
+
+
+async def run_issuer(directory: Path) -> None:
+    settings = load_toml_file(directory / SETTINGS_FILE_NAME, IssuerSettings)
+    credentials = load_toml_file(directory / CREDENTIALS_FILE_NAME, IssuerCredentials)
+    context = create_server_context(directory / "certificate.pem", directory / "key.pem")
+    with (
+        lock_directory(data_directory := directory / "data", f"an issuer is running on {data_directory}"),
+        contextlib.closing(DeviceRegistry(data_directory / REGISTRY_FILE_NAME, settings)) as registry,
+        ThreadPoolExecutor(1, "registry") as executor,
+    ):
+        registry.revoke_devices(read_revoked_ids(directory))
+        issuer, address = (
+            Issuer(settings, credentials, registry, executor),
+            (settings.listen_host, settings.port),
+        )
+        async with serve_https(issuer.create_routes(), address, context, count_usable_cpus(), issuer.metrics):
+            logger.info("listening", extra={"node_id": ISSUER_NAME, "url": settings.url})
+            await issuer.reporter.run()
+
+
+def _create_verifier(private_key: str, roles: tuple[Role, ...]) -> TokenVerifier:
+    public_key = encode_public_key(load_signing_key(private_key).public_key())
+    return TokenVerifier([TokenKey(name=ISSUER_NAME, public_key=public_key, roles=roles)])
+
+
+class Issuer:
+    def __init__(
+        self,
+        settings: IssuerSettings,
+        credentials: IssuerCredentials,
+        registry: DeviceRegistry,
+        executor: Executor,
+    ) -> None:
+        self._settings, self._credentials, self._registry = settings, credentials, registry
+        self.reporter = Reporter(credentials, registry, executor)
+        self._challenges = Challenges()
+        self._attestations = AttestationVerifier(settings.trusted.values())
+        self._signers = {
+            scope: TokenIssuer(party.private_key) for scope, party in credentials.parties.items()
+        }
+        self._verifier = _create_verifier(credentials.administration_key, ("device", *USER_ROLES))
+        self.metrics = CollectorRegistry()
+        ProcessCollector(registry=self.metrics)
+        self._replies = Counter("fedlap_issuer_replies", "Enrolments and renewals.", registry=self.metrics)
+        Gauge("fedlap_issuer_devices", "Devices ever enrolled.", registry=self.metrics).set_function(
+            lambda: registry.counters.device_count
+        )
+        Gauge("fedlap_issuer_problems", "Problems in `issuer status`.", registry=self.metrics).set_function(
+            lambda: len(self._list_problems())
+        )
+
+    def create_routes(self) -> list[web.RouteDef]:
+        routes = [
+            web.post(api.CHALLENGE_PATH, self._send_challenge, roles=PUBLIC),
+            web.post(api.ENROLMENT_PATH, self._enrol_device, roles=PUBLIC),
+            web.get(api.STATUS_PATH, self._send_status, roles=USER_ROLES),
+            web.post(api.REVOKED_DEVICES_PATH, self._revoke_devices),
+            *create_monitoring_routes(
+                ISSUER_NAME, self.metrics, lambda: not self.reporter.find_renewal_problem()
+            ),
+        ]
+        return [protect_route(route, self._verifier) for route in routes]
+
+    async def _send_challenge(self, request: web.Request) -> web.Response:
+        return create_response(api.Challenge(self._challenges.create_challenge()))
+
+    async def _enrol_device(self, request: web.Request) -> web.Response:
+        message = await read_message(request, api.EnrolmentRequest, _MAX_REQUEST_SIZE_BYTES)
+        if not self._signers.keys() >= set(message.scopes):
+            raise ForbiddenError(f"this issuer has only the scope {min(self._signers)}")
+        if self.reporter.find_renewal_problem():
+            raise UnavailableError(_PUBLIC_PROBLEM)
+        self._challenges.validate_challenge(message.challenge)
+        statement = api.create_statement(self._settings.url, message.scopes, message.challenge)
+        client_id = self._attestations.verify_request(message, statement)
+        self._challenges.record_use(message.challenge)
+        generation = await self.reporter.call_registry(
+            self._registry.admit_device,
+            client_id,
+            bool(self._registry.counters.lost_count) and self._was_enrolled(client_id, message),
+            self.reporter.find_enrolment_problem() and _PUBLIC_PROBLEM,
+        )
+        self._replies.inc()
+        return create_response(self._create_reply(client_id, message.scopes, generation))
+
+    def _was_enrolled(self, client_id: str, message: api.EnrolmentRequest) -> bool:
+        try:
+            return self._verifier.verify_token(message.previous_credential, 0)[:2] == ("device", client_id)
+        except UnauthenticatedError:
+            return False
+
+    def _create_reply(
+        self, client_id: str, scopes: tuple[api.Scope, ...], generation: int
+    ) -> api.EnrolmentReply:
+        credentials, seconds, token, privacy = self._credentials, self._settings.lifetime_seconds, "", None
+        token_id = create_token_id(credentials.get_generation_id(generation))
+        if "token" in scopes:
+            token = self._signers["token"].issue_token("device", client_id, seconds, token_id)
+        if "credential" in scopes:
+            issuer = CredentialIssuer(
+                self._signers["credential"], credentials.sample_key, credentials.enrolment
+            )
+            privacy = issuer.enrol_client(client_id, seconds, token_id)
+        return api.EnrolmentReply(seconds, token, privacy)
+
+    async def _revoke_devices(self, request: web.Request) -> web.Response:
+        message = await read_message(request, api.RevokedDevices, MAX_MESSAGE_SIZE_BYTES)
+        await self.reporter.call_registry(self._registry.revoke_devices, message.client_ids)
+        return await self._send_status(request)
+
+    async def _send_status(self, request: web.Request) -> web.Response:
+        counts, settings = await self.reporter.call_registry(self._registry.count_devices), self._settings
+        return create_response(
+            api.IssuerStatus(
+                counts.device_count,
+                counts.active_count,
+                counts.generation,
+                self._registry.counters.lost_count,
+                settings.max_devices,
+                settings.max_devices_per_hour,
+                settings.lifetime_seconds,
+                self._list_problems(),
+            )
+        )
+
+    def _list_problems(self) -> tuple[str, ...]:
+        problems = (
+            self.reporter.find_renewal_problem() or self.reporter.find_enrolment_problem(),
+            self._registry.find_exceeded_cap(),
+            None if self._settings.trusted else "the issuer trusts nobody: run `fedlap issuer trust`",
+        )
+        return tuple(filter(None, problems))

@@ -1,0 +1,84 @@
+"""Messages of an issuer, which exchanges a device's attestation for a token or a credential."""
+
+from collections.abc import Iterable
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedlap.protocol.encoding import Count, Identifier, Message
+from fedlap.protocol.privacy import Enrolment
+from fedlap.protocol.revocation_messages import MAX_BATCH_LENGTH
+
+# For devices, which need no token.
+CHALLENGE_PATH = "/issuer/v1/challenges"  # POST empty -> Challenge
+# 401: the attestation is invalid. 403: revoked, or over max_devices. 409: the challenge is used or expired.
+ENROLMENT_PATH = "/issuer/v1/enrolments"  # POST EnrolmentRequest -> EnrolmentReply
+# For whoever runs the issuer.
+STATUS_PATH = "/operator/v1/issuer"  # GET -> IssuerStatus
+REVOKED_DEVICES_PATH = "/operator/v1/issuer/revocations"  # POST RevokedDevices -> IssuerStatus
+# At the key holders, for their issuer.
+COUNTS_PATH = "/key-holder/v1/issuer-counts"  # POST IssuerCounts -> the recorded IssuerCounts
+
+Scope = Literal["credential", "token"]
+"""The key holders' credential with their policy, or the operator's token."""
+Lifetime = Annotated[float, msgspec.Meta(ge=4, le=30 * 86_400)]
+
+
+class Challenge(Message, frozen=True):
+    challenge: Annotated[str, msgspec.Meta(max_length=128)]
+
+
+class EnrolmentRequest(Message, frozen=True):
+    """It has either `certificate_chain` and `signature`, or `attestation_token`."""
+
+    challenge: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+    scopes: Annotated[tuple[Scope, ...], msgspec.Meta(min_length=1, max_length=2)]
+    certificate_chain: str = ""
+    """PEM text, with the device's certificate first."""
+    signature: bytes = b""
+    """Of create_statement's result."""
+    attestation_token: str = ""
+    """A JWT whose `nonce` is the hexadecimal SHA-256 of create_statement's result."""
+    previous_credential: str = ""
+    """It shows an issuer that has lost its disk that the device is not new."""
+
+
+class EnrolmentReply(Message, frozen=True):
+    lifetime_seconds: Lifetime
+    token: str = ""
+    privacy: Enrolment | None = None
+
+
+class IssuerCounts(Message, frozen=True):
+    device_count: Count = 0
+    """Every device that was ever enrolled."""
+    active_count: Count = 0
+    """Those that are not revoked, and have renewed within 30 days."""
+    generation: Count = 0
+    """The number of revoked devices. Each token names the generation in which it was issued."""
+
+    def merge_report(self, report: "IssuerCounts") -> "IssuerCounts":
+        """A `report` from a lost or old disk lowers no count."""
+        latest = report if report.device_count >= self.device_count else self
+        return msgspec.structs.replace(latest, generation=max(self.generation, report.generation))
+
+
+class IssuerStatus(msgspec.Struct, frozen=True):
+    device_count: int
+    active_count: int
+    revoked_count: int
+    lost_count: int
+    """The part of `device_count` that the issuer's disk has lost, and that has not renewed since."""
+    max_devices: int | None
+    max_devices_per_hour: int | None
+    lifetime_seconds: float
+    problems: tuple[str, ...]
+
+
+class RevokedDevices(Message, frozen=True):
+    client_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_BATCH_LENGTH)]
+
+
+def create_statement(issuer_url: str, scopes: Iterable[Scope], challenge: str) -> bytes:
+    """Return what a device attests. With the URL and the scopes, no issuer can relay it to another."""
+    return f"fedlap enrolment 1\n{','.join(sorted(scopes))}\n{issuer_url}\n{challenge}".encode()
