@@ -71,7 +71,7 @@ async def test_oldest_round_takes_the_space_of_a_later_one_whose_clients_send_ag
     for seed in range(3):
         await send_until_received(leader, f"client-{seed}", 1, payloads[seed])
     status = await leader.get_status(leader.urls[0])
-    assert status.incarnation != replies[0].incarnation and status.rounds[1].new_client_ids == ()
+    assert status.get_incarnation("job-1") != replies[0].incarnation and status.rounds[1].new_client_ids == ()
     assert not await is_received(leader, "client-0", 2, later_payloads[0])
     _, mean = await leader.seal_round(1)
     np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads[:3]))
@@ -128,7 +128,10 @@ async def test_full_spool_is_reported_until_the_leader_has_a_duplicate_dropped(l
     reply = await leader.exchange_messages(
         leader.urls[0], merges={"job-1": MergeRequest(1, set("bcd"), {"a", "unknown"})}
     )
-    assert reply.status.incarnation != status.incarnation and reply.status.storage_problem is None
+    assert (
+        reply.status.get_incarnation("job-1") != status.get_incarnation("job-1")
+        and reply.status.storage_problem is None
+    )
     with pytest.raises(UnavailableError, match="another aggregator holds"):
         await leader.send_upload("a", 1, payload, method="GET")
     await send_until_received(leader, "e", 1, payload)
@@ -148,7 +151,10 @@ async def test_merged_updates_free_their_files_and_count_exactly_once(leader, tm
     payloads = {name: leader.create_payload(1, seed) for seed, name in enumerate("abcdefgh")}
     first_status = await merge_updates(leader, {name: payloads[name] for name in "ab"})
     status = await merge_updates(leader, {name: payloads[name] for name in "abc"}, ("a",))
-    assert (status.incarnation, len(status.rounds[0].merged_ids)) == (first_status.incarnation, 3)
+    assert (status.get_incarnation("job-1"), len(status.rounds[0].merged_ids)) == (
+        first_status.get_incarnation("job-1"),
+        3,
+    )
     await wait_until(lambda: not list_spool_files(tmp_path))
     for name in "defg":
         await send_until_received(leader, name, 1, payloads[name])
@@ -173,7 +179,10 @@ async def test_selection_without_a_merged_update_has_the_merged_updates_sent_aga
     with pytest.raises(UnavailableError, match="lack of spool space"):
         await leader.reduce_mean(seal)
     status = await leader.get_status(leader.urls[0])
-    assert status.incarnation != first_status.incarnation and status.disk_problem is None
+    assert (
+        status.get_incarnation("job-1") != first_status.get_incarnation("job-1")
+        and status.disk_problem is None
+    )
     assert (status.rounds[0].new_client_ids, len(status.rounds[0].merged_ids), status.spool_bytes) == (
         (),
         0,

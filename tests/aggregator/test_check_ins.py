@@ -46,6 +46,7 @@ async def exchange_reports(leader, epoch=1, invited_ids=(), **announced):
         position=RecordPosition(epoch, 1),
         number=next(leader.message_numbers),
         jobs={job_id: AnnouncedJob(**fields)},
+        failure_timeout_seconds=fields.get("stall_timeout_seconds", 10.0),
     )
     return await leader.exchange_messages(
         leader.urls[0],
@@ -181,9 +182,12 @@ def test_clients_that_never_return_do_not_delay_the_remaining_one():
 
 
 @pytest.mark.parametrize("is_available", [False, True])
-async def test_one_clients_early_check_ins_do_not_delay_other_uninvited_clients(leader, is_available):
-    await exchange_reports(leader, latest_version=0, state="idle")
-    await leader.exchange_messages(leader.urls[0], idle_check_ins_per_second=1.0)
+async def test_one_clients_early_check_ins_do_not_delay_other_uninvited_clients(
+    leader, monkeypatch, is_available
+):
+    monkeypatch.setattr(service, "_DECISION_TIMEOUT_SECONDS", 0.0)
+    await exchange_reports(leader, latest_version=0)
+    await leader.exchange_messages(leader.urls[0], check_in_demand={"job-1": 1.0})
     for _ in range(50):
         await send_check_in(leader, "early", is_available=is_available)
     assert (await send_check_in(leader, "other")).retry_after_seconds < 3

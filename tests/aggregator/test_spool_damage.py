@@ -38,7 +38,7 @@ def folded_ids(monkeypatch):
 
 
 async def get_incarnation(leader):
-    return (await leader.get_status(leader.urls[0])).incarnation
+    return (await leader.get_status(leader.urls[0])).get_incarnation("job-1")
 
 
 async def send_again(leader, client_id, payload):
@@ -85,10 +85,10 @@ async def test_seal_drops_a_damaged_update_and_counts_it_once_it_is_sent_again(l
         with pytest.raises(UnavailableError, match="1 selected updates are damaged"):
             await leader.reduce_mean(seal)
     status = await leader.get_status(leader.urls[0])
-    assert status.incarnation != replies[0].incarnation
+    assert status.get_incarnation("job-1") != replies[0].incarnation
     assert status.rounds[0].new_client_ids == ("client-1", "client-2")
     reply = await leader.send_upload("client-1", 1, payloads[1], method="GET")
-    assert (reply.status, reply.incarnation) == ("received", status.incarnation)
+    assert (reply.status, reply.incarnation) == ("received", status.get_incarnation("job-1"))
     await send_again(leader, "client-0", payloads[0])
     with pytest.raises(FencedError):
         await leader.reduce_mean(seal)

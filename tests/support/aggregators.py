@@ -81,6 +81,7 @@ class ScriptedLeader:
         self.epoch = 1
         self.ended_job_ids: tuple[str, ...] = ()
         self.retained_job_ids: set[str] = set()
+        self.concurrent_job_ids: set[str] = set()
         self.job_views: dict[str, messages.JobView] = {}
         self.message_numbers = itertools.count(1)
         self._stack = stack
@@ -171,7 +172,11 @@ class ScriptedLeader:
         previous_ids = [job_id for job_id in self.ended_job_ids if job_id != job.job_id]
         view = messages.ClusterView(
             self.epoch,
-            {key: item for key, item in self.job_views.items() if key in (*previous_ids[-1:], job.job_id)},
+            {
+                key: item
+                for key, item in self.job_views.items()
+                if key in (*previous_ids[-1:], *self.concurrent_job_ids, job.job_id)
+            },
             ended_job_ids=LogReference(tail=self.ended_job_ids),
         )
         await asyncio.gather(*(self.exchange_messages(url, view=view) for url in urls or self.urls))

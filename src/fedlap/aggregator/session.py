@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import math
+import secrets
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Executor
@@ -42,12 +43,14 @@ class SessionContext(NamedTuple):
 class JobSession:
     """An ended job is a session without open rounds."""
 
-    def __init__(self, context: SessionContext) -> None:
+    def __init__(self, context: SessionContext, incarnation: str | None) -> None:
         self.catalog: JobCatalog | None = None
         """None until the first view is loaded."""
         self.rounds: dict[int, OpenRound] = {}
         self.fence = SealFence()
-        self.quota = SpoolQuota(context.spool)
+        self.quota = SpoolQuota(context.spool, self._renew_incarnation)
+        self.incarnation = incarnation
+        """As in JobProgress."""
         self.storage_problem: str | None = None
         self.can_merge_updates = False
         self.load_error: FedlapError | None = None
@@ -88,6 +91,12 @@ class JobSession:
             self._load_task.cancel()
         self._update_rounds(())
         self.fence.abort_seal()
+
+    def _renew_incarnation(self) -> None:
+        """As after a restart, the leader forgets the offers, and clients ask whether their update is held."""
+        self.incarnation, self.storage_problem = secrets.token_hex(8), None
+        self.fence.abort_seal()
+        self._context.notify_change()
 
     async def _load_until_current(self) -> None:
         backoff = Backoff(*_LOAD_RETRY_RANGE_SECONDS)

@@ -48,7 +48,7 @@ class AggregatorState:
         self.view: ClusterView | None = None
         self.sessions: dict[str, JobSession] = {}
         """The jobs of the view, and the ended ones that clients have named, least recently first."""
-        self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes, self._renew_incarnation)
+        self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes)
         self.load = LoadMeter()
         self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
@@ -60,6 +60,7 @@ class AggregatorState:
         self._log_task: asyncio.Task[Log[str]] | None = None
         self._ended_job_ids = LogSet()
         self._viewed_job_ids: set[str] = set()
+        self._closed_job_ids: set[str] = set()
         self._lookups: dict[str, asyncio.Task[None]] = {}
         self._lookup_times: dict[str, float] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -70,6 +71,9 @@ class AggregatorState:
 
     def get_catalog(self, job_id: str) -> JobCatalog | None:
         return self.sessions[job_id].catalog if job_id in self.sessions else None
+
+    def get_incarnation(self, job_id: str) -> str:
+        return (job_id in self.sessions and self.sessions[job_id].incarnation) or self.incarnation
 
     def list_rounds(self) -> list[OpenRound]:
         return [item for session in self.sessions.values() for item in session.rounds.values()]
@@ -96,7 +100,11 @@ class AggregatorState:
                 for number, item in sorted(session.rounds.items())
             ):
                 jobs[job_id] = JobProgress(
-                    rounds, session.storage_problem, session.can_merge_updates, session.quota.limit_bytes
+                    rounds,
+                    session.storage_problem,
+                    session.can_merge_updates,
+                    session.quota.limit_bytes,
+                    session.incarnation,
                 )
         return AggregatorStatus(
             self.incarnation,
@@ -203,20 +211,15 @@ class AggregatorState:
 
     def _open_session(self, job_id: str) -> JobSession:
         if job_id not in self.sessions:
-            self.sessions[job_id] = JobSession(self._context)
+            # A job that returns to the view has lost its updates.
+            incarnation = secrets.token_hex(8) if job_id in self._closed_job_ids else None
+            self.sessions[job_id] = JobSession(self._context, incarnation)
         return self.sessions[job_id]
 
     def _close_session(self, job_id: str) -> None:
         self.sessions.pop(job_id).close()
+        self._closed_job_ids.add(job_id)
         self._lookup_times.pop(job_id, None)
-
-    def _renew_incarnation(self) -> None:
-        """As after a restart, the leader forgets the offers, and clients ask whether their update is held."""
-        self.incarnation = secrets.token_hex(8)
-        for session in self.sessions.values():
-            session.storage_problem = None
-            session.fence.abort_seal()
-        self.changed.notify()
 
     def _record_change(self) -> None:
         self.update_quotas()

@@ -34,6 +34,8 @@ class AnnouncedJob(Message, frozen=True, kw_only=True):
     """The members of `rounds` that serve another job. They may still upload."""
     aggregator_weights: dict[str, float] = msgspec.field(default_factory=dict)
     """AggregatorAddress.weight for this job's clients, by node id. The default is 1."""
+    incarnations: dict[str, str] = msgspec.field(default_factory=dict)
+    """AggregatorAddress.incarnation for this job's clients, by node id. The default is the header's."""
     ignores_sites: bool = False
     """The weights alone must decide each client's aggregator."""
     fleet_rates: LinkRates | None = None

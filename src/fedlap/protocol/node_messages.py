@@ -43,8 +43,6 @@ class ClusterView(Message, frozen=True):
     """The jobs that are running or paused, and the last few that have ended."""
     ended_job_ids: LogReference[Identifier] = msgspec.field(default_factory=LogReference)
     """Finished and cancelled jobs. Their rounds never open again."""
-    previous_jobs: dict[str, JobView] = msgspec.field(default_factory=dict)
-    """The unexpired jobs that `jobs` have replaced. Their clients may lack the final version."""
     cdn: CdnSettings | None = None
 
 
@@ -74,6 +72,8 @@ class JobProgress(Message, frozen=True):
     """A merge would free spool space. It is measured together with `storage_problem`."""
     spool_limit_bytes: int = 0
     """The job's quota. 0 is AggregatorStatus.spool_limit_bytes."""
+    incarnation: str | None = None
+    """Replaces the aggregator's for this job, and changes whenever updates of the job are dropped."""
 
 
 class AggregatorStatus(Message, frozen=True):
@@ -97,6 +97,9 @@ class AggregatorStatus(Message, frozen=True):
     """Why no key holder answers it."""
     unix_seconds: float | None = None
     """The aggregator's clock."""
+
+    def get_incarnation(self, job_id: str) -> str:
+        return (job_id in self.jobs and self.jobs[job_id].incarnation) or self.incarnation
 
     @property
     def rounds(self) -> list[RoundProgress]:
@@ -142,8 +145,6 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     needs_fleet_snapshot: bool = False
     invited_ids: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
     """The clients of the previous reply that are invited, of those that awaited a decision."""
-    idle_check_ins_per_second: float = 100.0
-    """The rate at which each class of uninvited clients is to return to this aggregator."""
     check_in_demand: dict[str, float] = msgspec.field(default_factory=dict)
     """Per running job, the check-ins per second of eligible idle clients that it needs here."""
     cursors: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)

@@ -13,12 +13,14 @@ from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.eligibility import is_eligible
 from fedlap.protocol.job import JobSpec
 
+# Check-ins per second, class and aggregator. Each costs a TLS handshake.
+_MIN_JOB_RATE, _MAX_JOB_RATE = 1.0, 200.0
 # The next job finds its first clients among these check-ins. Clients that wait cannot be recalled.
 _RESERVE_RATE = 25.0
 _RESERVE_RATE_WITHOUT_JOBS = 100.0
 # While a job runs, a small fleet needs only a part of _RESERVE_RATE.
 _MIN_RESERVE_RANGE_SECONDS = (5.0, 15.0)
-_MIN_ELIGIBLE_RESERVE_RANGE_SECONDS = (60.0, 120.0)
+_MIN_ELIGIBLE_RESERVE_RANGE_SECONDS = (300.0, 900.0)
 # A job's reports are limited to this multiple of its demand, after a burst of this many cohorts.
 _REPORT_FACTOR = 4
 
@@ -48,12 +50,10 @@ class IdleClients:
     def set_demand(self, demand: Mapping[str, tuple[JobSpec, float]]) -> None:
         """`demand` has the check-ins per second of eligible clients that each running job needs."""
         self._queues = {
-            job_id: self._queues.get(job_id) or _JobQueue(spec)
-            for job_id, (spec, rate) in demand.items()
-            if rate > 0
+            job_id: self._queues.get(job_id) or _JobQueue(spec) for job_id, (spec, _) in demand.items()
         }
         for job_id, queue in self._queues.items():
-            queue.check_ins_per_second = demand[job_id][1]
+            queue.check_ins_per_second = min(max(demand[job_id][1], _MIN_JOB_RATE), _MAX_JOB_RATE)
 
     def count_waiting_clients(self, now: float) -> int:
         return self._reserve.count_waiting_clients(self._get_reserve_rate(), now) + sum(
@@ -78,8 +78,9 @@ class IdleClients:
         options.append(
             (self._reserve, self._get_reserve_rate(), random.uniform(*min_range) if self._queues else 0.0)
         )
-        for schedule, rate, _ in options:
-            schedule.record_arrival(rate, now, client_id)
+        for schedule, rate, min_seconds in options:
+            # Clients that wait beyond their slots arrive at a lower rate, and must not be presumed gone.
+            schedule.record_arrival(_MIN_JOB_RATE if min_seconds else rate, now, client_id)
         schedule, rate, min_seconds = min(
             options, key=lambda item: max(item[0].estimate_retry_seconds(now, client_id), item[2])
         )

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.protocol.announcements import Announcement, ClientReport
-from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.node_messages import ExchangeRequest
 
 # Beyond this many undecided clients per batch, further ones are refused without asking the leader.
@@ -55,14 +55,19 @@ class Invitations:
         return True
 
     def apply_request(
-        self, request: ExchangeRequest, chains: Mapping[str, ManifestChain], received_at: float
+        self, request: ExchangeRequest, catalogs: Mapping[str, JobCatalog], received_at: float
     ) -> set[str]:
-        """Return the jobs whose entry has changed. `chains` are the loaded jobs of the view."""
-        changed_ids = self.jobs.keys() - chains.keys()
+        """Return the jobs whose entry has changed. `catalogs` are the loaded jobs of the view."""
+        changed_ids = self.jobs.keys() - catalogs.keys()
         for job_id in changed_ids:
             del self.jobs[job_id], self.confirmation_counts[job_id]
         if request.announcement is not None:
-            changed_ids |= self._adopt_announcement(request.announcement, chains, received_at)
+            changed_ids |= self._adopt_announcement(request.announcement, catalogs, received_at)
+        for job_id, replies in self.jobs.items():
+            # A leader that takes over after a job's end announces no entry for it.
+            if catalogs[job_id].is_complete and replies.job.state != "ended":
+                replies.job = replace(replies.job, state="ended", rounds=())
+                changed_ids.add(job_id)
         if changed_ids:
             self._replace_invitations(changed_ids)
         for job_id, replies in self.jobs.items():
@@ -85,18 +90,18 @@ class Invitations:
         return reports
 
     def _adopt_announcement(
-        self, announcement: Announcement, chains: Mapping[str, ManifestChain], received_at: float
+        self, announcement: Announcement, catalogs: Mapping[str, JobCatalog], received_at: float
     ) -> set[str]:
         """An entry needs the view of its version, so that clients can download what they hear of."""
         self.announcement, changed_ids = announcement, set()
         self.unadopted_job_ids = frozenset(
             job_id
             for job_id, job in announcement.jobs.items()
-            if job_id not in chains or chains[job_id].latest_version < job.latest_version
+            if job_id not in catalogs or catalogs[job_id].chain.latest_version < job.latest_version
         )
         for job_id in announcement.jobs:
             if job_id not in self.unadopted_job_ids:
-                replies = ReplyBuilder(announcement, chains[job_id], received_at)
+                replies = ReplyBuilder(announcement, catalogs[job_id].chain, received_at)
                 if job_id not in self.jobs or self.jobs[job_id].state_tag != replies.state_tag:
                     self.jobs[job_id] = replies
                     changed_ids.add(job_id)

@@ -125,17 +125,14 @@ class CheckInService:
         self, request: ExchangeRequest, received_at: float
     ) -> tuple[dict[str, list[ClientReport]], tuple[ClientReport, ...], int]:
         """Return the job_reports, first_contacts and idle_count of the ExchangeReply."""
-        chains = {item.job.job_id: item.chain for item in self._state.list_viewed_catalogs()}
-        for job_id in sorted(self.invitations.apply_request(request, chains, received_at)):
+        catalogs = {item.job.job_id: item for item in self._state.list_viewed_catalogs()}
+        for job_id in sorted(self.invitations.apply_request(request, catalogs, received_at)):
             self._announced.pop(job_id, ChangeSignal()).notify()
         if request.announcement is not None:
             self._has_sites = len({item.site for item in request.announcement.aggregators}) > 1
         self._idle_clients.set_demand(
             {
-                job_id: (
-                    replies.descriptor.spec,
-                    request.check_in_demand.get(job_id, request.idle_check_ins_per_second),
-                )
+                job_id: (replies.descriptor.spec, request.check_in_demand.get(job_id, 0.0))
                 for job_id, replies in self.invitations.jobs.items()
                 if replies.job.state == "running"
             }
@@ -234,7 +231,7 @@ class CheckInService:
         if not is_current or request.manifest_version < job.latest_version:
             return
         end_time, deadline = time.monotonic() + hold_seconds, 0.0
-        while self.invitations.jobs.get(job_id) is replies and deadline < end_time:
+        while self.invitations.jobs.get(job_id) is replies and replies.job is job and deadline < end_time:
             # If a whole site is cut off, only the end of this request sends its clients to the others.
             deadline = min(end_time, self._get_leader_deadline()) if self._has_sites else end_time
             if deadline <= time.monotonic():
@@ -250,11 +247,7 @@ class CheckInService:
         return time.monotonic() < self._get_leader_deadline()
 
     def _get_leader_deadline(self) -> float:
-        announcement = self._require_announcement()
-        failure_seconds = next(
-            (item.stall_timeout_seconds for item in announcement.jobs.values() if not item.number),
-            announcement.failure_timeout_seconds,
-        )
+        failure_seconds = self._require_announcement().failure_timeout_seconds
         timeout_seconds = _LEADER_TIMEOUT_STALL_TIMEOUTS * failure_seconds
         if self._has_sites:
             timeout_seconds = min(failure_seconds, _MAX_SITE_LEADER_TIMEOUT_SECONDS)

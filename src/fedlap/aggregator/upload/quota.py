@@ -1,6 +1,6 @@
 """Each job's part of the spool, so that one job's uploads never take the space of another's. No I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from fedlap.aggregator.upload.spool import Spool
 
@@ -8,8 +8,10 @@ from fedlap.aggregator.upload.spool import Spool
 class SpoolQuota:
     """An upload reserves its whole size, so an admitted one can finish."""
 
-    def __init__(self, spool: Spool) -> None:
+    def __init__(self, spool: Spool, report_lost_updates: Callable[[], None]) -> None:
         self.spool = spool
+        self.report_lost_updates = report_lost_updates
+        """Call it after dropping updates whose clients may have been told "received"."""
         self.limit_bytes = 0
         self.reserved_bytes = 0
         self.peak_bytes = 0

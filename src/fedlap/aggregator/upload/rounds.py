@@ -276,7 +276,7 @@ class OpenRound:
             self._discard_upload(upload)
         if any(upload.contribution is not None for upload in uploads):
             self._verdicts_recorded.notify()
-            self._quota.spool.report_lost_updates()
+            self._quota.report_lost_updates()
 
     def drop_duplicates(self, client_ids: Iterable[str]) -> None:
         """Free the space of the complete updates of `client_ids`, which another aggregator also holds."""
@@ -296,7 +296,7 @@ class OpenRound:
             self.drop_uploads(uploads)
         elif uploads:
             # Only a new incarnation makes a client ask about an update that was received.
-            self._quota.spool.report_lost_updates()
+            self._quota.report_lost_updates()
 
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""

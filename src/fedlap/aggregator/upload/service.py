@@ -88,7 +88,9 @@ class UploadService:
             try:
                 reply = await self._admit_upload(request, open_round, ticket, digest)
             except InvalidUpdateError as error:
-                reply = UploadReply("invalid", state.incarnation, reason=error.reason, message=str(error))
+                reply = UploadReply(
+                    "invalid", state.get_incarnation(ticket.job_id), reason=error.reason, message=str(error)
+                )
             # A seal may commit without this update, so "received" waits for its outcome.
             if reply.status == "received" and not await state.changed.wait_until(
                 lambda: not fence.is_frozen(ticket.round), MAX_WAIT_SECONDS
@@ -96,7 +98,10 @@ class UploadService:
                 raise UnavailableError(f"round {ticket.round} is being sealed", RETRY_AFTER_SECONDS)
             if state.get_round(ticket.job_id, ticket.round) is open_round:
                 return reply
-        return UploadReply(await self._classify_late(catalog, ticket, digest, was_stale), state.incarnation)
+        return UploadReply(
+            await self._classify_late(catalog, ticket, digest, was_stale),
+            state.get_incarnation(ticket.job_id),
+        )
 
     def _find_catalog(self, ticket: Ticket) -> JobCatalog | None:
         """Return the ticket's job if its round is open, or if the outcome of that round is known."""
@@ -135,7 +140,11 @@ class UploadService:
                         entry.admitted.wait(), self._check_ins.get_stall_timeout(ticket.job_id) / 2
                     )
             is_open = state.get_round(ticket.job_id, ticket.round) is open_round
-            reply = UploadReply("partial", state.incarnation, retry_after_seconds=_QUEUE_RETRY_AFTER_SECONDS)
+            reply = UploadReply(
+                "partial",
+                state.get_incarnation(ticket.job_id),
+                retry_after_seconds=_QUEUE_RETRY_AFTER_SECONDS,
+            )
             try:
                 if is_open and entry.admitted.is_set():
                     reply = await self._ingest_upload(request, open_round, ticket, digest)
@@ -166,7 +175,7 @@ class UploadService:
             if upload is None or upload.size_bytes != size_bytes:
                 upload = self._start_upload(open_round, ticket, digest, size_bytes)
             await self._receive_payload(request, open_round, upload, extent)
-        incarnation = self._state.incarnation
+        incarnation = self._state.get_incarnation(ticket.job_id)
         if upload is not None and upload.contribution is not None:
             open_round.record_validation(upload)
             await open_round.wait_for_verdicts([upload], _VERDICT_WAIT_SECONDS)

@@ -7,7 +7,6 @@ import os
 import tempfile
 import threading
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
@@ -41,9 +40,7 @@ class Spool:
     The methods that handle files block and are thread-safe.
     """
 
-    def __init__(
-        self, directory: Path, limit_bytes: int, report_lost_updates: Callable[[], None] = lambda: None
-    ) -> None:
+    def __init__(self, directory: Path, limit_bytes: int) -> None:
         self.limit_bytes = limit_bytes
         self.reserved_bytes = 0
         """The sum over all quotas."""
@@ -53,8 +50,6 @@ class Spool:
         """Uploads that were dropped because their file was damaged."""
         self.write_failure: tuple[str, float] | None = None
         """The latest error and its time, unless an upload has been completed since."""
-        self.report_lost_updates = report_lost_updates
-        """Call it on the event loop after dropping updates whose clients may have been told "received"."""
         self._damage_times: collections.deque[float] = collections.deque(maxlen=_REPORTED_DAMAGE_COUNT)
         self._directory = directory
         self._lock = threading.Lock()

@@ -53,7 +53,13 @@ class Announcer:
         addresses, jobs = self._pool.list_addresses(), dict[str, tuple[object, int]]()
         for job_id, runner in self._supervisor.runners.items():
             with self._supervisor.contain_errors(job_id):
-                content = runner, runner.change_count, dict(runner.weights), addresses
+                content = (
+                    runner,
+                    runner.change_count,
+                    dict(runner.weights),
+                    addresses,
+                    self._pool.list_incarnations(job_id),
+                )
                 known_content, number = self._jobs.get(job_id, (None, 0))
                 jobs[job_id] = content, number if content == known_content else self.number + 1
         header = addresses, self._pool.timeout_seconds
@@ -76,7 +82,9 @@ class Announcer:
             if job_number != known_job_numbers.get(job_id, job_number):
                 with self._supervisor.contain_errors(job_id):
                     entry = self._supervisor.runners[job_id].create_announcement()
-                    jobs[job_id] = replace(entry, number=job_number)
+                    jobs[job_id] = replace(
+                        entry, number=job_number, incarnations=self._pool.list_incarnations(job_id)
+                    )
         if number == known_number and not jobs:
             return None
         return Announcement(

@@ -83,6 +83,7 @@ class AggregatorPool:
         """The aggregators that refuse this leader for a later one, although a majority confirms it."""
         self._fleet_sample, self._revocations = FleetSample(), revocations
         self._loss_count = 0
+        self._job_loss_counts: Counter[str] = Counter()
         self._loss_times = dict.fromkeys(store.state.aggregator_urls, time.monotonic())
         """Since when each known aggregator has not been connected to this leader."""
         self.outdated_clients = OutdatedClients()
@@ -132,6 +133,9 @@ class AggregatorPool:
             for node_id, aggregator in sorted(self.live.items())
         )
 
+    def list_incarnations(self, job_id: str) -> dict[str, str]:
+        return {node_id: item.status.get_incarnation(job_id) for node_id, item in self.live.items()}
+
     def list_health(self) -> tuple[AggregatorHealth, ...]:
         """List every aggregator that has ever answered a leader, until it is drained and has stopped."""
         urls = self._store.state.aggregator_urls | {
@@ -169,7 +173,7 @@ class AggregatorPool:
 
     def assign_merges(self, node_id: str, rounds: Iterable[IncompleteRound]) -> dict[str, MergeRequest]:
         """Return how `node_id` frees its full spool."""
-        # A new incarnation keeps the merged updates, so an aggregator that was just dropped may have some.
+        # An aggregator that was just dropped may return with merged updates.
         if any(time.monotonic() < item + self.timeout_seconds for item in self._loss_times.values()):
             return {}
         return {
@@ -202,7 +206,7 @@ class AggregatorPool:
             set().union(*(item.arrivals[job_id, round_number] for item, _ in entries)),
             sum(entry.active_upload_count for _, entry in entries),
             max((entry.selection_size for _, entry in entries), default=0),
-            self._loss_count,
+            self._loss_count + self._job_loss_counts[job_id],
         )
 
     def sample_load(self, job_id: str, load: AggregatorLoad, now: float) -> None:
@@ -238,9 +242,12 @@ class AggregatorPool:
         arrivals, item.arrivals = item.arrivals, {}
         self.progress_count += status.jobs != item.status.jobs or not arrivals
         for job_id, job in status.jobs.items():
+            # The request's cursors counted dropped updates, so the next request asks for all arrivals.
+            has_loss = status.get_incarnation(job_id) != item.status.get_incarnation(job_id)
+            self._job_loss_counts[job_id] += has_loss
             for entry in job.rounds:
-                item.arrivals[job_id, entry.round] = arrivals.get((job_id, entry.round), [])
-                item.arrivals[job_id, entry.round] += entry.new_client_ids
+                client_ids = [*arrivals.get((job_id, entry.round), ()), *entry.new_client_ids]
+                item.arrivals[job_id, entry.round] = [] if has_loss else client_ids
         if self.answered_at > item.answered_at + self.timeout_seconds / 2:
             item.silent_at = self.answered_at
         item.status, item.merging_ids, item.answered_at = status, set(), self.answered_at

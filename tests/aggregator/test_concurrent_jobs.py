@@ -1,0 +1,104 @@
+"""One job's spool, seal, load or announcement does not affect another job at the same aggregator."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from fedlap.aggregator.upload.quota import divide_spool
+from fedlap.protocol.announcements import AnnouncedRound
+from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.log import LogReference
+from fedlap.protocol.node_messages import JobView
+from tests.aggregator.test_check_ins import exchange_reports, send_check_in, start_poll
+from tests.support.aggregators import run_aggregators
+from tests.support.cluster import wait_until
+
+SPOOL_LIMIT_BYTES = 150_000
+"""Four updates."""
+
+
+async def start_second_job(leader):
+    """Return a leader that drives job-2, and shares the first one's view."""
+    leader.concurrent_job_ids.update(("job-1", "job-2"))
+    second = copy.copy(leader)
+    await second.start_job(job_id="job-2")
+    return second
+
+
+async def fill_quota(leader):
+    payloads = []
+    with pytest.raises(UnavailableError, match="no capacity"):
+        for index in range(100):
+            await leader.send_upload(f"client-{index}", 1, payload := leader.create_payload(1, index))
+            payloads.append(payload)
+    return payloads
+
+
+async def test_interleaved_seals_of_one_round_number_sum_only_their_own_job(leader):
+    leaders, seals = [leader, await start_second_job(leader)], []
+    payloads = [item.create_payload(1, seed) for seed, item in enumerate(leaders)]
+    for item, payload in zip(leaders, payloads, strict=True):
+        await item.send_upload("client", 1, payload)
+        seals.append(await item.freeze_round(1))
+    for item, seal in zip(leaders, seals, strict=True):
+        await item.select_updates(seal)
+    for item, seal, payload in zip(leaders, seals, payloads, strict=True):
+        np.testing.assert_array_equal(
+            mean := await item.reduce_mean(seal), item.compute_expected_mean([payload])
+        )
+        await item.commit_version(seal, mean)
+
+
+async def test_full_quota_leaves_the_other_job_its_own(tmp_path):
+    async with run_aggregators(tmp_path, spool_limit_bytes=SPOOL_LIMIT_BYTES) as leader:
+        await leader.start_job()
+        second = await start_second_job(leader)
+        assert [len(await fill_quota(item)) for item in (leader, second)] == [2, 2]
+
+
+async def test_new_job_takes_its_quota_from_a_full_spool_and_keeps_its_incarnation(tmp_path):
+    async def send_upload():
+        try:
+            return await second.send_upload("client", 1, second.create_payload(1, 0))
+        except UnavailableError:
+            return None
+
+    async with run_aggregators(tmp_path, spool_limit_bytes=SPOOL_LIMIT_BYTES) as leader:
+        await leader.start_job()
+        payloads = await fill_quota(leader)
+        assert len(payloads) == 4
+        second = await start_second_job(leader)
+        reply, status = await wait_until(send_upload, 10), await leader.get_status(leader.urls[0])
+        assert reply.incarnation == status.incarnation != status.get_incarnation("job-1")
+        _, mean = await leader.seal_round(1)
+        np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads[:2]))
+
+
+async def test_unreadable_job_fails_no_exchange(leader):
+    leader.concurrent_job_ids.add("unreadable")
+    leader.job_views["unreadable"] = JobView("unreadable", "0" * 64, LogReference(), (1,))
+    await leader.push_view()
+    assert (await exchange_reports(leader, job_id="unreadable")).unadopted_job_ids == {"unreadable"}
+    await leader.send_upload("client", 1, payload := leader.create_payload(1, 0))
+    np.testing.assert_array_equal((await leader.seal_round(1))[1], leader.compute_expected_mean([payload]))
+
+
+async def test_poll_is_woken_only_by_its_own_job_and_follows_a_move(leader):
+    await start_second_job(leader)
+    await exchange_reports(leader, job_id="job-1")
+    poll = await start_poll(leader, "member")
+    await exchange_reports(leader, job_id="job-2", rounds=(AnnouncedRound(1, ("other",)),))
+    assert (await send_check_in(leader, "other")).job.job_id == "job-2" and not poll.done()
+    await exchange_reports(leader, job_id="job-2", rounds=(), unassigned_ids=("member",))
+    await exchange_reports(leader, uninvited_ids=("member",))
+    reply = await poll
+    assert (reply.job.job_id, reply.open_job_ids, len(reply.job.manifests)) == ("job-2", ("job-1",), 1)
+
+
+@pytest.mark.parametrize(
+    ("limit_bytes", "expected_bytes"), [(24, [8, 8, 8]), (110, [10, 50, 50]), (2220, [20, 200, 2000])]
+)
+def test_large_job_gets_only_the_spool_that_smaller_ones_do_not_need(limit_bytes, expected_bytes):
+    shares = divide_spool(limit_bytes, {"large": 1000, "small": 10, "medium": 100})
+    assert [shares[key] for key in ("small", "medium", "large")] == expected_bytes
