@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from benchmarks.quality.parties import (
+from benchmarks.privacy.parties import (
     Parties,
     encode_unchecked_words,
     open_content,

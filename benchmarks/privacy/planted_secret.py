@@ -17,11 +17,11 @@ from pathlib import Path
 from statistics import NormalDist
 
 import numpy as np
+from benchmarks.quality.server import DEFAULT_MODEL, Dialogues, encode_chats
 
-from benchmarks.quality.parties import Parties, open_mask_seed, run_range_check
-from benchmarks.quality.server import DEFAULT_MODEL, Dialogues, Server, write_chats
-from benchmarks.quality.workers import Worker, WorkerPool
-from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
+from benchmarks.privacy.parties import Parties, open_mask_seed, plan_masking, run_range_check
+from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.keystream import sample_words
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,
@@ -35,7 +35,11 @@ from fedlap.aggregation.range_check import compute_blinding_deviation, correlate
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.sampling import SKIP_BIT
 from fedlap.codec.stripes import get_block_values
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.privacy import FULL_NORM_FACTOR
+from fedlap.rehearsal.model_state import BaseModel, ModelState
+from fedlap.rehearsal.workers import Worker, WorkerPool
+from fedlap.training.chats.formats import parse_chat
 from fedlap.training.update_rules import GradientRoot
 
 # Every candidate is the code of one trial, and trial i has the other chats of target i mod TARGET_COUNT.
@@ -49,13 +53,22 @@ def create_chat(code):
     return [{"role": role, "content": text} for role, text in texts.items()]
 
 
-def iterate_affordable_rounds(job):
-    cost = 0.0
-    for number in range(1, job.spec.rounds + 1):
-        cost += compute_round_cost(job, ((1, number - 1),) if number > 1 else (), number)
-        if cost > compute_max_cost(job.guarantee.epsilon):
-            return
-        yield number
+def list_norm_factors(job):
+    """Return them by round, for a client that stays from round 1 for as long as it can pay."""
+    allowance, norm_factors = Allowance(job, compute_max_cost(job.guarantee.epsilon)), {}
+    for number in range(1, allowance.count_remaining_rounds() + 1):
+        allowance, norm_factors[number] = allowance.charge_round(number)
+    return norm_factors
+
+
+def compute_gradient(worker, block, chats):
+    """Return the summed gradient of all of `chats` for the block's trained values."""
+    examples = list(
+        worker.evaluator.encoder.encode_chats(parse_chat(encode_chats([chat]), 1) for chat in chats)
+    )
+    values = worker.trainer.backend.read_trained_values(block)
+    worker.trainer.backend.accumulate_gradients(examples, block, values, gradient := np.zeros_like(values))
+    return gradient
 
 
 def compute_updates(job, block, gradients):
@@ -121,17 +134,20 @@ class Observer:
         rows = np.concatenate(
             (filters, convert_to_levels(updates) - expected.mean(0), others - others.mean(0))
         )
+        norm_factor = list_norm_factors(job)[number]
+        rows *= (norm := norm_factor / FULL_NORM_FACTOR)
         earlier_rows = self._earlier_rows.get(block, np.zeros_like(rows))
         products = rows @ (rows / 2 + earlier_rows).T
         self._gram += np.float64(products + products.T)
         self._earlier_rows[block] = job.guarantee.noise_correlation * (earlier_rows + rows)
         for trial, update in enumerate(updates):
             payloads = [
-                Parties(job).encode_update(number, update, self._generator) for _ in range(UPLOAD_DRAW_COUNT)
+                Parties(job).encode_update(number, update, self._generator, norm_factor)
+                for _ in range(UPLOAD_DRAW_COUNT)
             ]
             views = np.stack([receive_upload(payload, masking, self._generator) for payload in payloads], 1)
-            views[2] -= expected.mean(0)
-            self._upload_scores[:, trial] += (views.reshape(-1, views.shape[2]) @ filters.T).reshape(
+            views[2] -= norm * expected.mean(0)
+            self._upload_scores[:, trial] += norm * (views.reshape(-1, views.shape[2]) @ filters.T).reshape(
                 3, UPLOAD_DRAW_COUNT, -1
             )
 
@@ -182,17 +198,18 @@ def observe_job(arguments, directory):
         fleet_size=FLEET_FACTOR * arguments.clients,
         privacy_epsilon=8,
     )
-    server = Server(arguments.model, spec, directory)
-    job, observer = server.job, Observer(server.job, generator)
-    chats = [dialogues.draw_chats(generator, arguments.chats) for _ in range(BACKGROUND_COUNT + TARGET_COUNT)]
+    base = BaseModel(arguments.model, directory)
+    job = plan_masking(create_descriptor("benchmark", spec, base.layout))
+    server, observer = ModelState(base, job), Observer(job, generator)
+    clients = dialogues.list_clients(lambda _: arguments.chats)
+    chats = [item for item in clients if len(item) == arguments.chats][: BACKGROUND_COUNT + TARGET_COUNT]
     chats += [[create_chat(code)] for code in generator.choice(10**6, CANDIDATE_COUNT, replace=False)]
-    held_out_path = write_chats(directory / "held_out.jsonl", dialogues.held_out_chats)
-    numbers = list(itertools.islice(iterate_affordable_rounds(job), arguments.max_rounds))
+    numbers = list(itertools.islice(list_norm_factors(job), arguments.max_rounds))
     print(f"Noise multiplier {job.masking.noise_multiplier:.3g}, {len(numbers)} rounds", flush=True)
-    with WorkerPool(arguments.processes, job, directory, server.blocks, held_out_path) as workers:
+    with WorkerPool(arguments.processes, job, base, []) as workers:
         for number in numbers:
             block, parties = job.get_block(number), Parties(job)
-            gradients = np.array(workers.map_clients(Worker.compute_gradient, number, chats))
+            gradients = np.array(workers.map_tasks(compute_gradient, [(block, item) for item in chats]))
             background, targets, candidates = np.split(gradients, [BACKGROUND_COUNT, -CANDIDATE_COUNT])
             observer.record_round(number, background, targets, candidates)
             updates = compute_updates(job, block, background)

@@ -13,8 +13,8 @@ import sys
 import numpy as np
 
 from benchmarks.privacy import planted_secret as benchmark
+from benchmarks.privacy.parties import Parties, run_range_check
 from benchmarks.privacy.planted_secret import CANDIDATE_COUNT, TARGET_COUNT
-from benchmarks.quality.parties import Parties, run_range_check
 from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_WORD, MaskedHeader
 from fedlap.aggregation.range_candidates import SAMPLE_COUNT
 from fedlap.aggregation.range_check import draw_samples

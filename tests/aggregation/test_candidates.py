@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.quality.parties import encode_unchecked_words
+from benchmarks.privacy.parties import encode_unchecked_words
 from fedlap.aggregation import masked_encoder
 from fedlap.aggregation.keystream import generate_words
 from fedlap.aggregation.masked_format import (

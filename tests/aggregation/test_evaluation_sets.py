@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.quality.parties import encode_unchecked_words
+from benchmarks.privacy.parties import encode_unchecked_words
 from fedlap.aggregation.evaluation_sets import (
     SALT_SUMS,
     STATISTICS_SUMS,

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.quality.parties import encode_unchecked_words
+from benchmarks.privacy.parties import encode_unchecked_words
 from fedlap.aggregation.keystream import generate_normals, generate_words, sample_words
 from fedlap.aggregation.masked_format import (
     BLINDING_WORD_COUNT,

@@ -2,13 +2,11 @@
 
 import html
 import random
-from collections.abc import Iterable, Sequence
-from importlib.resources import files
+from collections.abc import Sequence
 
 import msgspec
 from rich import filesize
 
-from fedlap.coordinator.dashboard.page_files import read_page_file
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.simulation.audit.ledger import find_announcements
 from fedlap.simulation.history import AssignmentReceived, DownloadFinished, RoundTrained, UploadAnswered
@@ -16,6 +14,7 @@ from fedlap.simulation.history_files import History
 from fedlap.simulation.report.faults import FiredFault
 from fedlap.simulation.report.figures import Report, list_round_periods
 from fedlap.simulation.report.glossary import FIGURES, TERMS
+from fedlap.simulation.report.html_page import render_chart, render_page, render_section, render_table
 from fedlap.simulation.report.jobs import list_round_summaries
 from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import RunPlan
@@ -24,11 +23,6 @@ _TIMELINE_CLIENT_COUNT = 12
 _MAX_NAMED_TARGETS = 5
 _HEADLINE_KEYS = ("effective_ratio", "time_ratio", "counted_work", "training_duty", "coverage")
 _RATIO_KEYS = ("effective_ratio", "time_ratio")
-_DRAWING_SCRIPT = """
-for (const chart of document.querySelectorAll(".chart")) {
-  ({ drawChart, drawTimeline })[chart.dataset.function](chart, ...JSON.parse(chart.dataset.arguments));
-}
-"""
 
 
 def render_report(report: Report, plan: RunPlan, history: History) -> str:
@@ -49,18 +43,9 @@ def render_report(report: Report, plan: RunPlan, history: History) -> str:
         _render_loss(report, list_round_summaries(history)),
         _render_usage(usage),
         _render_figures(figures),
-        _render_section("Terms", "", f"<dl>{terms}</dl>"),
+        render_section("Terms", "", f"<dl>{terms}</dl>"),
     ]
-    style = read_page_file("style.css") + files(__package__).joinpath("report.css").read_text(
-        encoding="utf-8"
-    )
-    return (
-        '<!doctype html><html lang="en"><meta charset="utf-8">'
-        f"<title>{'Failed' if report.errors else 'Passed'}: fedlap simulation</title>"
-        f'<meta name="viewport" content="width=device-width, initial-scale=1"><style>{style}</style>'
-        f"<main>{''.join(sections)}</main>"
-        f'<script type="module">{read_page_file("charts.js")}{_DRAWING_SCRIPT}</script></html>\n'
-    )
+    return render_page(f"{'Failed' if report.errors else 'Passed'}: fedlap simulation", sections)
 
 
 def _explain_invalid_ratios(report: Report, plan: RunPlan) -> str:
@@ -101,7 +86,7 @@ def _render_headline(report: Report, plan: RunPlan, figures: dict[str, object], 
         for key in _HEADLINE_KEYS
     )
     body = f"<p>{caveat}</p>" if caveat else f'<div class="answers">{answers}</div>'
-    return _render_section("fedlap simulation", description, body)
+    return render_section("fedlap simulation", description, body)
 
 
 def _render_other_jobs(jobs: dict[str, dict[str, object]]) -> str:
@@ -110,7 +95,7 @@ def _render_other_jobs(jobs: dict[str, dict[str, object]]) -> str:
         for key in next(iter(jobs.values()), ())
     ]
     note = "Until the end of the main job. CPU time and bytes elsewhere are per update of any job."
-    return _render_section("Other jobs", note, _render_table(rows, ("", *jobs))) if jobs else ""
+    return render_section("Other jobs", note, render_table(rows, ("", *jobs))) if jobs else ""
 
 
 def _render_faults(report: Report, plan: RunPlan) -> str:
@@ -127,9 +112,7 @@ def _render_faults(report: Report, plan: RunPlan) -> str:
             cost = _render_cost(fired)
         rows.append([str(index), _render_annotated(f"{fault.describe_action()} {duration}", detail), cost])
     note = "The cost is the time by which a fault's rounds exceeded the median period without a fault, or T."
-    return (
-        _render_section("Faults", note, _render_table(rows, ("", "Fault", "Cost")), "faults") if rows else ""
-    )
+    return render_section("Faults", note, render_table(rows, ("", "Fault", "Cost")), "faults") if rows else ""
 
 
 def _render_cost(fault: FiredFault) -> str:
@@ -159,11 +142,11 @@ def _render_periods(report: Report, plan: RunPlan, history: History) -> str:
         "T": [(number, report.train_seconds) for number in (0, plan.scenario.rounds)],
     }
     options = {"markers": [(plan.scenario.faults[fired.index].round, fired.index) for fired in report.faults]}
-    return _render_section(
+    return render_section(
         "Round period, seconds",
         "Transfers are hidden where the period follows T."
         + " A dashed line is a fault." * bool(report.faults),
-        _render_chart("drawChart", series, plan.scenario.rounds, options),
+        render_chart("drawChart", series, plan.scenario.rounds, options),
     )
 
 
@@ -192,10 +175,10 @@ def _render_timeline(report: Report, plan: RunPlan, history: History) -> str:
                 rows[span.client_id][lane].append((round(start, 3), round(stop, 3)))
     options = {"markers": [(fired.time - start_time, fired.index) for fired in report.faults]}
     last_second = end_time - start_time + report.train_seconds / 2
-    return _render_section(
+    return render_section(
         "A sample of clients",
         "A transfer is hidden where a training bar is above it.",
-        _render_chart("drawTimeline", rows, list(lanes), last_second, options),
+        render_chart("drawTimeline", rows, list(lanes), last_second, options),
     )
 
 
@@ -207,8 +190,8 @@ def _render_loss(report: Report, summaries: Sequence[RoundSummary]) -> str:
     if all(loss is None for points in series.values() for _, loss in points):
         return ""
     options = {"startsAtZero": False, "scatterLabel": "exported models"}
-    chart = _render_chart("drawChart", series, max(report.rounds_committed, 1), options)
-    return _render_section("Loss", "As a round's clients report it. Lower is better.", chart)
+    chart = render_chart("drawChart", series, max(report.rounds_committed, 1), options)
+    return render_section("Loss", "As a round's clients report it. Lower is better.", chart)
 
 
 def _render_usage(usage: dict[str, dict[str, object]]) -> str:
@@ -216,8 +199,8 @@ def _render_usage(usage: dict[str, dict[str, object]]) -> str:
         [_render_key(key), *(_format_value(key, figures[key]) for figures in usage.values())]
         for key in next(iter(usage.values()), {})
     ]
-    table = f'<div class="figures">{_render_table(rows, ["", *usage])}</div>'
-    return _render_section("Resources", "", table, "resources") if rows else ""
+    table = f'<div class="figures">{render_table(rows, ["", *usage])}</div>'
+    return render_section("Resources", "", table, "resources") if rows else ""
 
 
 def _render_figures(figures: dict[str, object]) -> str:
@@ -226,27 +209,8 @@ def _render_figures(figures: dict[str, object]) -> str:
         for key, value in figures.items()
         if not isinstance(value, list | tuple)
     ]
-    table = f'<div class="figures columns">{_render_table(rows)}</div>'
-    return _render_section("All figures", "The names are the keys of report.json.", table)
-
-
-def _render_section(title: str, note: str, body_html: str, element_id: str = "") -> str:
-    id_attribute = element_id and f' id="{element_id}"'
-    return (
-        f'<section class="card"{id_attribute}><h2>{title}</h2><p class="note">{note}</p>{body_html}</section>'
-    )
-
-
-def _render_chart(function_name: str, *arguments: object) -> str:
-    """Return an element that the page's script fills by calling a function of the dashboard's charts.js."""
-    encoded_arguments = html.escape(msgspec.json.encode(arguments).decode())
-    return f'<div class="chart" data-function="{function_name}" data-arguments="{encoded_arguments}"></div>'
-
-
-def _render_table(html_rows: Iterable[Sequence[str]], header: Sequence[str] = ()) -> str:
-    lines = ["".join(f"<th>{html.escape(name)}</th>" for name in header)] if header else []
-    lines += ["".join(f"<td>{cell}</td>" for cell in row) for row in html_rows]
-    return "<table>" + "".join(f"<tr>{line}</tr>" for line in lines) + "</table>"
+    table = f'<div class="figures columns">{render_table(rows)}</div>'
+    return render_section("All figures", "The names are the keys of report.json.", table)
 
 
 def _render_annotated(text: str, note: str) -> str:

@@ -298,16 +298,21 @@ def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
     return _resolve_paths(convert_document(document, Scenario, path), path.resolve().parent)
 
 
+def parse_value(text: str, option: str) -> Any:
+    """Return `text` as a TOML value, or else as a string. `option` names it in an error."""
+    try:
+        return tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        return text
+    except RecursionError:
+        raise InvalidInputError(f"{option}: arrays or tables are nested too deeply") from None
+
+
 def _apply_override(document: dict[str, Any], override: str) -> None:
     key_path, separator, text = override.partition("=")
     if not separator:
         raise InvalidInputError(f"--set expects table.key=value, got {override!r}")
-    try:
-        value = tomllib.loads(f"value = {text}")["value"]
-    except tomllib.TOMLDecodeError:
-        value = text
-    except RecursionError:
-        raise InvalidInputError(f"--set {key_path}: arrays or tables are nested too deeply") from None
+    value = parse_value(text, f"--set {key_path}")
     *table_names, key = key_path.strip().split(".")
     table = document
     for table_name in table_names:

@@ -1,7 +1,6 @@
 """One job's clients, aggregator and key holders without I/O, on the shipped planner and arithmetic."""
 
 import dataclasses
-import math
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -26,25 +25,17 @@ from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.update_hash import hash_update
 from fedlap.codec.ring import get_word_dtype, pack_words
 from fedlap.key_holder.mask_sums import Mask, add_masks
-from fedlap.protocol.privacy import DEMO_POLICY
+from fedlap.protocol.privacy import DEMO_POLICY, FULL_NORM_FACTOR
 
 _DIGEST = "0" * 64
 _PRIVATE_KEY = "42" * 32
 
 
-def plan_masking(job, parameter_count=None):
-    """Return `job` with the masking, and the noise on each value, of blocks of `parameter_count` values."""
+def plan_masking(job):
     if not job.spec.secure_aggregation:
         return job
     key = certify_envelope_key(Ed25519PrivateKey.generate(), job.job_id, _PRIVATE_KEY)
-    real_count = max(block.parameter_count for block in job.layout.blocks)
-    parameter_count = parameter_count or real_count
-    blocks = tuple(replace(block, parameter_count=parameter_count) for block in job.layout.blocks)
-    planned = add_masking(replace(job, layout=replace(job.layout, blocks=blocks)), DEMO_POLICY, key)
-    # The noise on each value is proportional to the L2 norm of an update.
-    noise_multiplier = planned.masking.noise_multiplier * math.sqrt(parameter_count / real_count)
-    masking = replace(planned.masking, noise_multiplier=noise_multiplier)
-    return replace(planned, layout=job.layout, masking=masking)
+    return add_masking(job, DEMO_POLICY, key)
 
 
 def open_content(payload):
@@ -84,13 +75,15 @@ class Parties:
     def __init__(self, job):
         self.job, self.scheme = job, create_scheme(job, _DIGEST)
 
-    def encode_update(self, round_number, delta, generator, norm_factor=2**16):
+    def encode_update(self, round_number, delta, generator, norm_factor=None):
+        """The default `norm_factor` is the planned mean."""
+        mean_norm = self.job.guarantee.mean_norm if self.job.guarantee else 1
         metadata = UpdateMetadata(
             terms=UpdateTerms(round=round_number, base_digest=_DIGEST),
             width=self.scheme.widths[0],
             step_count=self.job.spec.local_steps,
             weight=self.job.max_update_weight,
-            norm_factor=norm_factor,
+            norm_factor=round(FULL_NORM_FACTOR * mean_norm) if norm_factor is None else norm_factor,
         )
         encoder = self.scheme.create_encoder(metadata, generator.bytes(32))
         return encoder.encode_update(np.asarray(delta, np.float32))

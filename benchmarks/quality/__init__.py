@@ -1,1 +1,0 @@
-"""What a job learns when a real cohort trains a real model. See docs/quality.md."""

@@ -1,0 +1,91 @@
+"""The mean that a whole cohort would commit, from the updates of a few of its clients."""
+
+import math
+from collections.abc import Sequence
+from statistics import fmean
+
+import numpy as np
+
+from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masked import MaskedScheme
+from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.noise import generate_noise
+from fedlap.aggregation.plain import PlainScheme
+from fedlap.aggregation.range_candidates import MEAN_SAMPLES_PER_SUM
+from fedlap.aggregation.range_check import compute_max_sum_rms
+from fedlap.aggregation.scheme import Sums, UpdateMetadata, UpdateTerms
+from fedlap.codec.kernels import Floats
+from fedlap.codec.ring import centre_words
+from fedlap.codec.stripes import get_block_values
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.manifest import Contribution
+from fedlap.rehearsal.participation import CountedUpdate
+
+_DIGEST = "0" * 64
+
+
+def compute_mean_norm_factor(updates: Sequence[CountedUpdate]) -> int:
+    return max(round(fmean(update.norm_factor for update in updates)), 1)
+
+
+def compute_terms(
+    job: JobDescriptor, number: int, update: CountedUpdate, delta: Floats, weight: int, secret: bytes
+) -> Sums:
+    """Return what `delta` adds to the sums of round `number`. A masked one has all stripes, and no mask."""
+    scheme = create_scheme(job, _DIGEST)
+    metadata = UpdateMetadata(
+        terms=UpdateTerms(round=number, base_digest=_DIGEST),
+        width=scheme.widths[0] if job.masking else update.width,
+        step_count=update.step_count,
+        weight=weight,
+        norm_factor=update.norm_factor,
+    )
+    terms = np.zeros(scheme.count_sums(job.count_parameters(number)), scheme.sum_dtype)
+    scheme.fold_updates(terms, 0, [scheme.create_encoder(metadata, secret).encode_update(delta)])
+    if job.masking is None:
+        return terms
+    mask = scheme.create_encoder(metadata, secret).encode_update(np.zeros_like(delta))
+    scheme.fold_updates(terms, 0, [mask], -1)
+    return centre_words(terms, job.masking.ring_bits)
+
+
+def compute_mean(
+    job: JobDescriptor,
+    number: int,
+    samples: Sequence[tuple[Sums, int]],
+    updates: Sequence[CountedUpdate],
+    fleet_scale: float,
+) -> Floats:
+    """Return the mean of `fleet_scale` copies of `updates`, with the round's noise.
+
+    `samples` has the trained clients' weights, and their compute_terms at compute_mean_norm_factor.
+    """
+    trained = get_block_values(job, job.get_block(number))
+    total: Sums = np.add.reduce([terms for terms, _ in samples], dtype=np.int64)
+    if job.masking is None:
+        return PlainScheme(job).finalise_mean(total, sum(weight for _, weight in samples))[: trained.count]
+    sums, sample_norm = np.zeros_like(total), len(samples) * compute_mean_norm_factor(updates)
+    for stripe in range(job.stripe_count):
+        words = slice(*(FIRST_VALUE_SUM + trained.count_words(stripe + end) for end in (0, 1)))
+        sent_norm = fleet_scale * sum(update.norm_factor for update in updates if update.width > stripe)
+        sums[words] = np.rint(total[words] * (sent_norm / sample_norm))
+    widths = np.resize([update.width for update in updates], round(fleet_scale * len(updates)))
+    contributions = [
+        Contribution(client_id="", digest=_DIGEST, weight=1, step_count=1, bits=0, stripe_count=width)
+        for width in widths.tolist()
+    ]
+    noise = generate_noise(job, job.spec.seed.to_bytes(32), number, 0, sums.size)
+    scheme = MaskedScheme(job, _DIGEST)
+    dtype = scheme.sum_dtype
+    return scheme.unmask_round(number, contributions, sums.astype(dtype), (-noise).astype(dtype)).mean
+
+
+def compute_harmful_mean(job: JobDescriptor, delta: Floats, update_count: float) -> Floats:
+    """Return the mean of `update_count` updates that reverse the gradient behind the honest `delta`."""
+    direction, rms = -delta.astype(np.float64), job.max_update_rms
+    if (masking := job.masking) is not None:
+        # A harmful client omits the blinding, and uses its allowance for the values.
+        rms = masking.scale * compute_max_sum_rms(masking) / math.sqrt(MEAN_SAMPLES_PER_SUM)
+    if job.guarantee is not None:  # An honest update is the gradient's root.
+        direction, rms = direction * np.abs(direction), rms * update_count / job.sum_divisor
+    return (direction * (rms / (math.sqrt(np.mean(direction**2)) or 1.0))).astype(np.float32)
