@@ -6,12 +6,13 @@ their indices. In *upload order* they go stripe by stripe, with the block's last
 """
 
 import functools
+from collections.abc import Iterable
 from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.codec.kernels import Integers
+from fedlap.codec.kernels import Bits, Integers
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import STRIPE_COUNT
 
@@ -58,7 +59,7 @@ class TrainedValues:
 
     def list_indices(self, start: int, stop: int) -> Integers:
         """Return the block's indices of the trained values in [start, stop)."""
-        runs = self._get_runs(start // RUN_PARAMETERS, -(-stop // RUN_PARAMETERS))
+        runs = self.get_runs(start // RUN_PARAMETERS, -(-stop // RUN_PARAMETERS))
         indices: Integers = (runs[:, None] * RUN_PARAMETERS + np.arange(RUN_PARAMETERS)).reshape(-1)
         return indices[indices.searchsorted(start) : indices.searchsorted(stop)]
 
@@ -69,6 +70,15 @@ class TrainedValues:
         head, runs, rows, tail = self._split_range(values, start)
         middle = runs.take(rows, axis=0).reshape(-1)
         return np.concatenate((head, middle, tail)) if head.size or tail.size else middle
+
+    def gather_chunks(self, chunks: Iterable[Bits]) -> Bits:
+        """Return a copy of the trained values of a block, given in consecutive `chunks`."""
+        output, start = np.empty(self.count, np.uint16), 0
+        for bits in chunks:
+            values = self.gather(bits.reshape(-1), start)
+            output[self.count_before(start) :][: values.size] = values
+            start += bits.size
+        return output
 
     def scatter(self, trained: NDArray[_ScalarT], values: NDArray[_ScalarT], start: int = 0) -> None:
         """The inverse of gather: write `trained` into the block's `values` from `start` on."""
@@ -106,7 +116,7 @@ class TrainedValues:
         """For each run in upload order, its position in block order."""
         return self._runs.searchsorted(self._list_upload_runs())
 
-    def _get_runs(self, first_run: int, stop_run: int) -> Integers:
+    def get_runs(self, first_run: int, stop_run: int) -> Integers:
         return self._runs[self._runs.searchsorted(first_run) : self._runs.searchsorted(stop_run)]
 
     def _split_range(
@@ -119,7 +129,7 @@ class TrainedValues:
         return (
             head if _compute_stripe(start // RUN_PARAMETERS) < self.stripe_count else head[:0],
             runs.reshape(-1, RUN_PARAMETERS),
-            self._get_runs(first_run, first_run + run_count) - first_run,
+            self.get_runs(first_run, first_run + run_count) - first_run,
             tail if _compute_stripe(first_run + run_count) < self.stripe_count else tail[:0],
         )
 

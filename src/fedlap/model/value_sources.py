@@ -29,13 +29,16 @@ class FileValues:
     """The values from `offset_bytes` on of a file, which stays readable after its deletion."""
 
     def __init__(self, path: Path, offset_bytes: int = 0) -> None:
-        self._name, self._offset_bytes = path.name, offset_bytes
+        self._name, self.offset_bytes = path.name, offset_bytes
         with convert_read_errors(path.name):
             self.file = path.open("rb", buffering=0)
         weakref.finalize(self, self.file.close)
 
+    def fileno(self) -> int:
+        return self.file.fileno()
+
     def read_values(self, start: int, output: Bits) -> None:
-        self.read_bytes(self._offset_bytes + start * BYTES_PER_PARAMETER, output.view(np.uint8))
+        self.read_bytes(self.offset_bytes + start * BYTES_PER_PARAMETER, output.view(np.uint8))
 
     def read_bytes(self, offset: int, output: Bytes) -> None:
         """A bad sector or a truncation fails a read, but would end the process through a mapping."""

@@ -183,14 +183,7 @@ class TrainerBlocks:
         return Revision(None, trained.parameter_count, source)
 
     def _gather_trained_values(self, block: int) -> BlockBits:
-        """Return a copy of the trained values of the trainer's `block`."""
-        trained, start = get_block_values(self._job, block), 0
-        output = np.empty(trained.count, np.uint16)
-        for bits in self._trainer.read_block(block):
-            values = trained.gather(bits.reshape(-1), start)
-            output[trained.count_before(start) :][: values.size] = values
-            start += bits.size
-        return output
+        return get_block_values(self._job, block).gather_chunks(self._trainer.read_block(block))
 
     def _write_tensors(self, block: int, revision: Revision) -> None:
         self._check_block(block)

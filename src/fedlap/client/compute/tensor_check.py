@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 import numpy as np
 
 from fedlap.client.trainer import BlockBits
+from fedlap.protocol.errors import IntegrityError
 
 # A prime, so that exchanged or repeated memory pages land in different columns.
 _COLUMN_COUNT = 509
@@ -67,8 +68,15 @@ class ModelCheck:
     def check_block(self, block: int) -> None:
         with self._locks[block]:
             expected = self._unchecked_fingerprints.pop(block, None)
-            if expected is not None and compute_fingerprint(self._read_block(block)) != expected:
+            if expected is not None and self._read_fingerprint(block) != expected:
                 self._corrupt_blocks.add(block)
+
+    def _read_fingerprint(self, block: int) -> bytes | None:
+        """Return None if the read itself finds the block corrupt."""
+        try:
+            return compute_fingerprint(self._read_block(block))
+        except IntegrityError:
+            return None
 
     def check_all_blocks(self) -> set[int]:
         """Return the corrupt blocks."""

@@ -1,0 +1,123 @@
+#include "linear.h"
+
+#include <algorithm>
+
+#include "weight_gradient.h"
+
+namespace fedlap {
+
+namespace {
+
+constexpr Index kTaskColumns = 2 * kGroupSize;
+
+fedlap_product describe_product(QuantisedMatrix input, MatrixView<int8_t> weights, Matrix output,
+                                OutputMode mode) {
+  fedlap_product product{};
+  product.token_count = output.row_count;
+  product.output_count = output.column_count;
+  product.depth = input.row_count * kGroupSize;
+  product.input = input.data;
+  product.weights = weights.data;
+  product.weight_stride = weights.stride;
+  product.output = output.data;
+  product.output_stride = output.stride;
+  product.is_accumulating = mode == OutputMode::kAccumulate;
+  return product;
+}
+
+Matrix compute_gradient_columns(const Context& context, OutputGradient gradient, Index first, Index count,
+                                Arena& scratch) {
+  const Matrix values = gradient.values.slice_columns(first, count);
+  if (!gradient.factors.data) return values;
+  const Matrix products = scratch.allocate_matrix(values.row_count, count);
+  context.kernels.multiply_by_groups(values, slice_features(gradient.factors, first, count), products);
+  return products;
+}
+
+}  // namespace
+
+void quantise_input_row(const Context& context, float* values, Index row, QuantisedMatrix output) {
+  const Index last_row = output.column_count - 1, feature_count = output.row_count * kGroupSize;
+  if (row == last_row) return;
+  context.kernels.quantise_rows({values, 1, feature_count}, nullptr, output.slice_columns(row, 1));
+  if (row > 0) return;
+  for (Index first = 0; first < feature_count; first += kGroupSize) {
+    const QuantisedMatrix groups = slice_features(output, first, kGroupSize);
+    float errors[kGroupSize];
+    for (Index index = 0; index < kGroupSize; ++index) {
+      errors[index] = values[first + index] - groups.data->scale * float(groups.data->codes[index]);
+    }
+    context.kernels.quantise_rows({errors, 1, kGroupSize}, nullptr, groups.slice_columns(last_row, 1));
+  }
+}
+
+WeightRows allocate_weight_rows(Parameter weights, Index first_row, Index max_row_count, Arena& arena) {
+  const fedlap_tensor& tensor = weights.tensor->get_description();
+  const Index row_count = std::min(max_row_count, round_up(tensor.row_count, kGroupSize) - first_row);
+  return {first_row, arena.allocate_matrix<int8_t>(row_count, tensor.column_count),
+          arena.allocate_array<float>(row_count)};
+}
+
+void read_strip(Parameter weights, const WeightRows& strip, Arena& scratch) {
+  weights.tensor->read_codes(strip.first_row, weights.trained_values, strip.codes, strip.scales, scratch);
+}
+
+void multiply_by_rows(const Context& context, QuantisedMatrix input, const WeightRows& rows, Matrix output,
+                      OutputMode mode) {
+  fedlap_product product = describe_product(input, rows.codes, output, mode);
+  product.output_scales = rows.scales;
+  context.kernels.multiply_codes(&product);
+  float* correction = output[output.row_count - 1];
+  context.kernels.add_scaled(correction, 1, output.column_count, output[0]);
+  std::fill_n(correction, output.column_count, 0.0f);
+}
+
+void multiply_by_strip(const Context& context, QuantisedMatrix input, Parameter weights, Index first_row,
+                       Matrix output, OutputMode mode, Arena& scratch) {
+  const Arena::Scope scope(scratch);
+  const WeightRows strip = allocate_weight_rows(weights, first_row, output.column_count, scratch);
+  read_strip(weights, strip, scratch);
+  multiply_by_rows(context, input, strip, output, mode);
+}
+
+void add_linear(const Context& context, QuantisedMatrix input, Parameter weights, Matrix output) {
+  context.pool.run_ranges(output.column_count, kStripRows, [&](Index first, Index count, Arena& scratch) {
+    multiply_by_strip(context, input, weights, first, output.slice_columns(first, count),
+                      OutputMode::kAccumulate, scratch);
+  });
+}
+
+void multiply_by_slab(const Context& context, QuantisedMatrix gradient, const WeightRows& slab, Matrix output,
+                      OutputMode mode) {
+  context.pool.run_ranges(output.column_count, kTaskColumns, [&](Index first, Index count, Arena&) {
+    fedlap_product product = describe_product(gradient, slab.codes.slice_columns(first, count),
+                                              output.slice_columns(first, count), mode);
+    product.is_transposed = true;
+    context.kernels.multiply_codes(&product);
+  });
+}
+
+void backpropagate_linear(const Context& context, Parameter weights, Bfloat16Matrix input,
+                          OutputGradient output_gradient, Matrix input_gradient, OutputMode mode) {
+  for (Index first_row = 0; first_row < output_gradient.values.column_count; first_row += kSlabRows) {
+    const Arena::Scope scope(context.arena);
+    const WeightRows slab = allocate_weight_rows(weights, first_row, kSlabRows, context.arena);
+    const Index row_count = slab.codes.row_count;
+    const QuantisedMatrix quantised = context.arena.allocate_quantised(context.token_count, row_count);
+    Matrix transposed;
+    if (weights.gradient)
+      transposed = context.arena.allocate_matrix(row_count, round_up(context.token_count, kGroupSize));
+    context.pool.run_ranges(row_count, kStripRows, [&](Index first, Index count, Arena& scratch) {
+      const WeightRows strip = slab.slice_rows(first, count);
+      read_strip(weights, strip, scratch);
+      const Matrix gradient =
+          compute_gradient_columns(context, output_gradient, strip.first_row, count, scratch);
+      context.kernels.quantise_rows(gradient, strip.scales, slice_features(quantised, first, count));
+      if (weights.gradient) context.kernels.transpose_floats(gradient, transposed.slice_rows(first, count));
+    });
+    multiply_by_slab(context, quantised, slab, input_gradient, first_row ? OutputMode::kAccumulate : mode);
+    if (weights.gradient) add_weight_gradient(context, weights, first_row, transposed, input);
+  }
+}
+
+}  // namespace fedlap
