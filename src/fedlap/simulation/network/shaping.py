@@ -6,20 +6,18 @@ measurements behind the constants.
 """
 
 import asyncio
-import contextlib
 import ipaddress
 import itertools
 import json
 import math
 import statistics
 import time
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping
 from subprocess import PIPE
 from typing import NamedTuple
 
 from fedlap.protocol.errors import FedlapError
-from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.network.namespaces import DEVICE, TOOL_PATH, Namespace, SegmentCounts, run_tool
 
 _DOWNLINK_DEVICE = "ifb0"
@@ -34,7 +32,10 @@ _RECEIVE_BUFFER_RANGE_BYTES = (32 * 2**10, 4 * 2**20)
 _SOURCE_OFFSET, _DESTINATION_OFFSET = 12, 16
 _DEFAULT_CLASS = "ffff"
 # Closed sockets still send their last packets.
-_REUSE_DELAY_SECONDS = 2.0
+_REUSE_DELAY_SECONDS = 1.0
+_MAX_NEW_SLOTS_PER_BATCH = 16
+# tc 6.1 leaks 24 kB for each link.
+_MAX_LINKS_PER_PROCESS = 1000
 
 MAX_PRIORITISED_PHONES = 3000
 """Above this many phones on a host, a link is one class and not three, so small packets get no priority.
@@ -121,52 +122,69 @@ class LinkPool:
         self._filter_ids: dict[int, tuple[int, int]] = {}
         """By slot: the hash bucket, and the first of its two filters there."""
         self._used_filter_ids: set[tuple[int, int]] = set()
-        self._slots: dict[str, tuple[int, asyncio.Event]] = {}
-        """By address: its slot, and whether the kernel has the link."""
+        self._slots: dict[str, int] = {}
+        """By address."""
+        self._shaped_events: dict[str, asyncio.Event] = {}
+        """By the address of each link that has a slot or waits for one."""
         self._release_times: OrderedDict[str, float] = OrderedDict()
         """By address, in ascending order: since when its slot is unused."""
-        self._requests: deque[asyncio.Event] = deque()
-        self._commands: asyncio.Queue[str] = asyncio.Queue()
-
-    async def run_commands(self) -> None:
-        """Run one tc process until cancelled. It writes its errors to this process's stderr."""
-        process = await asyncio.create_subprocess_exec(
-            "env", f"PATH={TOOL_PATH}", "tc", "-batch", "-", stdin=PIPE, stdout=PIPE
-        )
-        stdin, stdout = process.stdin, process.stdout
-        assert stdin is not None and stdout is not None
-
-        async def write_commands() -> None:
-            while True:
-                stdin.write((await self._commands.get()).encode())
-
-        async def read_acknowledgements() -> None:
-            async for _ in stdout:
-                self._requests.popleft().set()
-
-        try:
-            with contextlib.closing(stdin):
-                await run_until_first_exit(write_commands(), read_acknowledgements())
-        finally:
-            await process.wait()
-        raise FedlapError(f"tc exited with status {process.returncode} while it configured a link")
+        self._waiting_links: dict[str, Link] = {}
+        self._has_waiting_links = asyncio.Event()
 
     async def acquire_link(self, link: Link) -> None:
         """Return once the kernel shapes `link`, which it then does until release_link."""
         self._release_times.pop(link.address, None)
         if link.address not in self._slots:
-            slot = len(self._slots)
-            if next(iter(self._release_times.values()), math.inf) + _REUSE_DELAY_SECONDS < time.monotonic():
-                slot, _ = self._slots.pop(self._release_times.popitem(last=False)[0])
-            # The last command prints one line, when the others have taken effect.
-            self._commands.put_nowait("\n".join([*self.configure_slot(slot, link), "qdisc show dev lo\n"]))
-            self._requests.append(asyncio.Event())
-            self._slots[link.address] = (slot, self._requests[-1])
-        await self._slots[link.address][1].wait()
+            self._waiting_links[link.address] = link
+            self._has_waiting_links.set()
+        await self._shaped_events.setdefault(link.address, asyncio.Event()).wait()
 
     def release_link(self, link: Link) -> None:
+        """No call of acquire_link for `link` may be waiting."""
         if link.address in self._slots:
             self._release_times.setdefault(link.address, time.monotonic())
+        elif self._waiting_links.pop(link.address, None):
+            del self._shaped_events[link.address]
+
+    async def run_commands(self) -> None:
+        """Configure the waiting links until cancelled. tc writes its errors to this process's stderr."""
+        while True:
+            process = await asyncio.create_subprocess_exec(
+                "env", f"PATH={TOOL_PATH}", "tc", "-batch", "-", stdin=PIPE, stdout=PIPE
+            )
+            assert process.stdin is not None and process.stdout is not None
+            try:
+                link_count = 0
+                while link_count < _MAX_LINKS_PER_PROCESS:
+                    link_count += await self._configure_batch(process.stdin, process.stdout)
+            finally:
+                process.stdin.close()
+                await process.wait()
+
+    async def _configure_batch(self, stdin: asyncio.StreamWriter, stdout: asyncio.StreamReader) -> int:
+        """Return the number of links. One that waits has no slot, so a slow kernel does not grow the pool."""
+        while not self._waiting_links:
+            self._has_waiting_links.clear()
+            await self._has_waiting_links.wait()
+        commands, events, max_slot_count = [], [], len(self._slots) + _MAX_NEW_SLOTS_PER_BATCH
+        for address in list(self._waiting_links):
+            slot = len(self._slots)
+            if next(iter(self._release_times.values()), math.inf) + _REUSE_DELAY_SECONDS < time.monotonic():
+                previous_address, _ = self._release_times.popitem(last=False)
+                slot = self._slots.pop(previous_address)
+                del self._shaped_events[previous_address]
+            elif slot == max_slot_count:
+                break
+            self._slots[address] = slot
+            commands += self.configure_slot(slot, self._waiting_links.pop(address))
+            events.append(self._shaped_events[address])
+        # The last command prints one line, when the others have taken effect.
+        stdin.write("\n".join([*commands, "qdisc show dev lo\n"]).encode())
+        if not await stdout.readline():
+            raise FedlapError("tc exited while it configured a link")
+        for event in events:
+            event.set()
+        return len(events)
 
     def configure_slot(self, slot: int, link: Link) -> list[str]:
         """Return the tc commands that give `slot` to `link`, and take it from its previous address."""
