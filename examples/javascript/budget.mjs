@@ -38,6 +38,7 @@ export class Budget {
   #charges;
   #descriptor;
   #remainingCost;
+  #maxTotalCost;
   #statisticsCost;
   #valueCost;
   /** The key holders have counted more than the ledger, which a reinstallation may have deleted. */
@@ -54,9 +55,10 @@ export class Budget {
     this.#charges.cluster_id = clusterId;
     const allJobs = Object.values(this.#jobs);
     const jobs = allJobs.filter((job) => !job.cluster_id || !clusterId || job.cluster_id === clusterId);
+    this.#maxTotalCost = computeMaxCost(totalEpsilon);
     this.#remainingCost = Math.min(
       computeMaxCost(epsilon) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
-      computeMaxCost(totalEpsilon) - sumValues(allJobs.map((job) => job.cost)),
+      this.#computeRemainingTotalCost(),
     );
   }
 
@@ -100,7 +102,12 @@ export class Budget {
       remaining_cost: Math.max(this.#remainingCost, 0),
       remaining_rounds: this.#countRemainingRounds(),
       paid_rounds: Object.keys(this.#charges.round_costs).map(Number).slice(-REPORTED_ROUND_COUNT), // Integer keys ascend.
+      remaining_total_cost: this.#maxTotalCost < Infinity ? Math.max(this.#computeRemainingTotalCost(), 0) : undefined,
     };
+  }
+
+  #computeRemainingTotalCost() {
+    return this.#maxTotalCost - sumValues(Object.values(this.#jobs).map((job) => job.cost));
   }
 
   #countRemainingRounds() {

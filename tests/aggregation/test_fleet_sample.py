@@ -9,16 +9,16 @@ from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.fleet_messages import FleetSnapshot
-from fedlap.protocol.privacy import BudgetReport
+from fedlap.protocol.privacy import BudgetReport, FormalGuarantee
 
 DAY_SECONDS = 86_400
 FIRST_CONTACT = CheckIn()
 
 
-def record_clients(sample, indexes, check_in=FIRST_CONTACT, now=0.0, version=0, job_id="job"):
+def record_clients(sample, indexes, check_in=FIRST_CONTACT, now=0.0, version=0, job_id="job", guarantee=None):
     for index in indexes:
         report = ClientReport(f"client-{index}", check_in, token_id=f"token-{index}")
-        sample.record_report(report, job_id, version, now)
+        sample.record_report(report, job_id, version, now, guarantee)
     return sample
 
 
@@ -45,7 +45,7 @@ def test_overlapping_samples_of_aggregators_merge_to_the_sample_of_the_fleet(fle
 def test_clients_are_counted_by_their_latest_attributes():
     first = record_clients(FleetSample(), range(20_000), CheckIn(attributes={"locale": "en-US"}))
     second = record_clients(FleetSample(), range(5000), CheckIn(attributes={"locale": "de-DE"}), now=1.0)
-    count = merge_samples([second, first], now=2.0).count_able_clients(lambda item: item["locale"] == "de-DE")
+    count = merge_samples([second, first], now=2.0).count_able_clients({"locale": "de-DE"})
     assert count == pytest.approx(5000, rel=0.15)
 
 
@@ -59,11 +59,27 @@ def test_merge_keeps_the_latest_and_the_first_budget(order):
     earlier = record_clients(FleetSample(), [0], report_budget(2.0), now=1.0)
     later = record_clients(FleetSample(), [0], report_budget(0.5), now=2.0, version=3)
     (client,) = merge_samples([earlier, later][::order], now=9.0).measured["job"].values.values()
-    assert (client.first_budget, client.budget, client.first_version) == (
-        BudgetReport(2),
-        BudgetReport(0.5),
-        0,
-    )
+    assert (client.first_budget, client.budget) == (BudgetReport(2), BudgetReport(0.5))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_first_contact_is_an_arrival_in_every_running_job_and_a_merge_keeps_the_first(order):
+    samples = [FleetSample(), FleetSample(), FleetSample()]
+    for now, versions in enumerate([{"a": 0}, {"a": 3, "b": 1}, {}]):
+        for job_id, version in versions.items():
+            record_clients(samples[now], [1], FIRST_CONTACT, now, version, job_id, FormalGuarantee(epsilon=1))
+        record_clients(samples[now], [0], now=now, job_id=None)
+    assert merge_samples(samples[::order], now=9.0).present.values["client-0"].first_versions == {"a": 0, "b": 1}
+
+
+def test_the_budgets_of_all_running_jobs_are_kept_and_of_few_ended_ones():
+    sample, guarantee = FleetSample(), FormalGuarantee(epsilon=1)
+    for index in range(32):
+        record_clients(sample, [0], report_budget(1.0), index, 0, f"job-{index}", guarantee)
+    assert len(merge_samples([sample]).measured) == 32
+    record_clients(sample, [0], now=DAY_SECONDS)
+    expected_ids = {f"job-{index}" for index in range(28, 32)}
+    assert sample.measured.keys() == sample.present.values["client-0"].first_versions.keys() == expected_ids
 
 
 def test_revoked_clients_do_not_count_or_return_through_a_merge_but_a_new_token_counts():

@@ -4,7 +4,9 @@ The shipped key-holder leader and the shipped planner are connected without a ne
 """
 
 import contextlib
+import itertools
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +15,7 @@ from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.aggregation.job_plan import plan_job
-from fedlap.coordinator.api.planning_inputs import fetch_policy
+from fedlap.coordinator.api.planning_inputs import explain_lost_budget, fetch_policy
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.scheduling.scheduler import Scheduler
 from fedlap.coordinator.state.service_state import ServiceState
@@ -45,8 +47,11 @@ class Planner:
         self.blobs = SimpleNamespace(load_descriptors=self._load_descriptors)
         self.key_holders = SimpleNamespace(
             get_policy=lambda: holders.leader.get_policy(None),
-            get_costs=lambda account: holders.leader.get_costs(api.CostRequest(account)),
+            get_costs=lambda *fields: holders.leader.get_costs(api.CostRequest(*fields)),
         )
+
+    def needs_operator(self, job):
+        return job.phase == "paused"
 
     async def _load_descriptors(self, jobs):
         return [(job, self._descriptors[job.job_id]) for job in jobs]
@@ -59,21 +64,23 @@ class Planner:
             report = ClientReport(f"client-{index}", check_in, token_id=f"client-{index}")
             self.sample.record_report(report, check_in.job_id, 0, get_time(), guarantee)
 
-    def report_cost(self, indexes, job, cost):
-        budget = BudgetReport(max(compute_max_cost(job.guarantee.epsilon) - cost, 0.0))
+    def report_cost(self, indexes, job, cost, remaining_total_cost=None):
+        budget = BudgetReport(max(compute_max_cost(job.guarantee.epsilon) - cost, 0.0), remaining_total_cost=remaining_total_cost)
         self.record_check_ins(indexes, CheckIn(job.job_id, 0, 0, budget=budget), job.guarantee)
 
     async def plan_job(self, job_id, origin=None, **settings):
         spec, layout = replace(self._template.spec, **settings), self._template.layout
         job = create_descriptor(job_id, spec, layout, origin and f"{origin.job_id}@0")
-        reply = await fetch_policy(self, origin.guarantee.account if origin else job_id, None)
+        account = origin.guarantee.account if origin else job_id
+        with mock.patch("fedlap.coordinator.api.planning_inputs.find_ledger_entries", return_value=None):
+            reply = await fetch_policy(self, account, origin and origin.job_id, spec.eligibility)
         return plan_job(job, reply, origin)
 
     def record_job(self, job, phase):
         self._descriptors[job.job_id] = job
         others = [item for item in self.store.state.jobs if item.job_id != job.job_id]
         self.store.state = ServiceState(
-            jobs=(*others, replace(create_job()[1], job_id=job.job_id, phase=phase))
+            jobs=(*others, replace(create_job()[1], job_id=job.job_id, phase=phase, spec=job.spec, submitted_unix_seconds=len(others)))
         )
 
     async def run_job(self, job_id, origin=None, released_count=ROUND_COUNT, **settings):
@@ -119,8 +126,9 @@ async def test_a_spent_total_limit_refuses_a_job_until_more_clients_are_enrolled
         assert_budget_is_filled(compute_cost(await planner.plan_job("second")))
 
 
-@pytest.mark.parametrize("phase", ["queued", "running", "paused"])
-@pytest.mark.parametrize("policy", [POLICY, TOTAL_POLICY], ids=["continuation", "total limit"])
+@pytest.mark.parametrize(
+    ("policy", "phase"), [*itertools.product([POLICY, TOTAL_POLICY], ["queued", "running"]), (POLICY, "paused")]
+)
 async def test_a_job_reserves_its_budget_and_costs_none_if_it_is_cancelled_before_a_round(policy, phase):
     async with run_planner(policy) as planner:
         planner.record_job(first := await planner.plan_job("first"), phase)
@@ -130,6 +138,41 @@ async def test_a_job_reserves_its_budget_and_costs_none_if_it_is_cancelled_befor
         planner.record_job(first, "cancelled")
         second = await planner.plan_job("second", origin)
         assert second.masking.noise_multiplier == first.masking.noise_multiplier
+
+
+@pytest.mark.parametrize(("epsilon", "is_refused"), [(8.0, True), (2.0, False)])
+async def test_a_paused_job_reserves_nothing_and_resumes_only_if_its_budget_is_left(epsilon, is_refused):
+    async with run_planner(TOTAL_POLICY) as planner:
+        alone = await planner.plan_job("second", privacy_epsilon=epsilon)
+        planner.record_job(await planner.plan_job("first", privacy_epsilon=4.0), "paused")
+        planner.record_job(second := await planner.plan_job("second", privacy_epsilon=epsilon), "running")
+        assert second == alone
+        assert ("later jobs (second)" in (await explain_lost_budget(planner, "first") or "")) == is_refused
+        planner.record_job(second, "cancelled")
+        assert await explain_lost_budget(planner, "first") is None
+
+
+@pytest.mark.parametrize("cost_source", ["ledger", "reports", "reservation"])
+@pytest.mark.parametrize("policy", [POLICY, TOTAL_POLICY], ids=["continuation", "total limit"])
+async def test_the_costs_of_one_locale_limit_no_job_of_another(policy, cost_source):
+    german, english = ({"eligibility": {"locale": locale}} for locale in ("de-DE", "en-US"))
+
+    def record_locales():
+        planner.record_check_ins(range(2), CheckIn(attributes=german["eligibility"]))
+        planner.record_check_ins(range(2, 4), CheckIn(attributes=english["eligibility"]))
+
+    async with run_planner(policy, enrolled_count=4) as planner:
+        record_locales()
+        first = await planner.run_job("first", released_count=ROUND_COUNT * (cost_source == "ledger"), **german)
+        if cost_source == "reservation":
+            planner.record_job(first, "running")
+        elif cost_source == "reports":
+            planner.report_cost(range(2), first, compute_cost(first))
+            record_locales()
+        origin = first if policy is POLICY else None
+        with pytest.raises(InvalidInputError, match="only 0 of fleet_size = 2"):
+            await planner.plan_job("second", origin, **german)
+        assert_budget_is_filled(compute_cost(await planner.plan_job("second", origin, **english)))
 
 
 async def test_cohort_of_a_queued_origin_can_pay_for_every_round_of_its_continuation():
@@ -166,12 +209,12 @@ async def test_a_plan_fits_clients_that_paid_for_updates_which_no_key_holder_saw
         assert (await fetch_policy(planner, "other", None)).costs.account_costs.quantiles == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reports of two accounts are not added")
 async def test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw():
     async with run_planner(TOTAL_POLICY) as planner:
-        for job_id in ("first", "second"):
+        for job_count, job_id in enumerate(("first", "second"), start=1):
             job = await planner.run_job(job_id, released_count=1, privacy_epsilon=2.0)
-            planner.report_cost(range(2), job, compute_max_cost(2.0))
+            cost = compute_max_cost(2.0)
+            planner.report_cost(range(2), job, cost, compute_max_cost(8.0) - job_count * cost)
         assert_budget_is_filled(2 * compute_max_cost(2.0), compute_cost(await planner.plan_job("third")))
 
 

@@ -13,6 +13,7 @@ from fedlap.operations.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.eligibility import AttributeRange
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore
@@ -79,8 +80,8 @@ async def test_offline_clients_and_their_budgets_outlast_a_restart_of_every_serv
         await operator.control_job("first", "cancel")
         job = await load_descriptor(operator, tmp_path, "first")
     samples = [SampleFile(path).sample for path in tmp_path.glob("nodes/aggregator-*/data")]
-    assert sum(sample.count_able_clients(lambda item: "release" in item) for sample in samples) >= 2
-    assert not any(sample.count_able_clients(lambda item: not item) for sample in samples)
+    assert sum(sample.count_able_clients({"release": AttributeRange("0")}) for sample in samples) >= 2
+    assert all(item.attributes for sample in samples for item in sample.present.values.values())
     shutil.rmtree(get_node_directory(tmp_path, "key-holder-1") / "data")
     servers = [
         run_node(get_node_directory(tmp_path, node_id))

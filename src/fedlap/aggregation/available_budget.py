@@ -1,7 +1,7 @@
 """The part of the clients' privacy budgets that a new job cannot use. No I/O."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,8 +9,9 @@ import numpy as np
 from fedlap.aggregation.accounting import compute_job_cost, compute_max_cost
 from fedlap.aggregation.cost_quantiles import combine_costs, get_costs, list_last_ranks, summarise_costs
 from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.protocol.fleet_messages import SampledClient
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, RecordedCosts
+from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, PolicyReply, RecordedCosts
 from fedlap.protocol.privacy import FormalGuarantee
 
 
@@ -19,13 +20,28 @@ class JobUsage(NamedTuple):
 
     job: JobDescriptor
     latest_version: int
+    overlap_share: float = 1.0
+    """The share of its clients that the new job can use too."""
 
 
-def summarise_reports(sample: FleetSample, account: str | None) -> Iterator[CostQuantiles]:
-    """Yield the last reported unavailable_cost of each job's clients in `account`, or with None in any."""
+def summarise_reports(
+    sample: FleetSample, account: str | None, total_epsilon: float, client_ids: Container[str] | None = None
+) -> Iterator[CostQuantiles]:
+    """Yield for each job what its clients last reported to have spent in `account`, or with None in all.
+
+    `client_ids` selects among the sample's present clients.
+    """
+    max_total_cost = compute_max_cost(total_epsilon)
+
+    def get_spent_cost(client: SampledClient) -> float:
+        if account is None and client.budget and client.budget.remaining_total_cost is not None:
+            return max_total_cost - client.budget.remaining_total_cost
+        return client.unavailable_cost if account in (None, client.account) else 0.0
+
     for clients in sample.measured.values():
-        costs = (item.unavailable_cost for item in clients.values.values() if account in (None, item.account))
-        yield summarise_costs([cost for cost in costs if cost > 0], clients.weight)
+        costs = (get_spent_cost(item) for key, item in clients.values.items() if client_ids is None or key in client_ids)
+        weight = clients.weight if client_ids is None else max(clients.weight, sample.present.weight)
+        yield summarise_costs([cost for cost in costs if cost > 0], weight)
 
 
 def _charge_cohort(paid: CostQuantiles, cohort: CostQuantile, cost_limit: float) -> CostQuantiles:
@@ -60,15 +76,15 @@ def _reserve_costs(
     paid: CostQuantiles, usage: JobUsage, guarantee: FormalGuarantee, cost_limit: float
 ) -> CostQuantiles:
     """Return `paid` with the job's remaining rounds. One cohort may take part in all of them."""
-    job, version = usage
+    job, version, share = usage
     paid_cost, final_cost = (
         compute_job_cost(job, ((1, count),), count) for count in (version, job.spec.rounds)
     )
-    if (max_cost := min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))) <= 0:
+    if (max_cost := min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))) <= 0 or share == 0:
         return paid
     mean_cost = min((job.spec.rounds - version) * guarantee.mean_round_cost, max_cost)
-    cohort = _charge_cohort(paid, CostQuantile(job.max_cohort_size, max_cost), cost_limit)
-    fleet = _charge_fleet(paid, CostQuantile(guarantee.fleet_size, mean_cost), max_cost, cost_limit)
+    cohort = _charge_cohort(paid, CostQuantile(math.ceil(share * job.max_cohort_size), max_cost), cost_limit)
+    fleet = _charge_fleet(paid, CostQuantile(math.ceil(share * guarantee.fleet_size), mean_cost), max_cost, cost_limit)
     return combine_costs(np.maximum, [paid, cohort, fleet])
 
 
@@ -86,6 +102,19 @@ def predict_costs(
             epsilon = total_epsilon if account is None else guarantee.epsilon
             costs = _reserve_costs(costs, usage, guarantee, compute_max_cost(epsilon))
     return costs
+
+
+def can_finish_job(job: JobDescriptor, round_count: int, reply: PolicyReply) -> bool:
+    """Return whether the budgets in `reply` pay for min_updates in `round_count` more rounds of `job`."""
+    guarantee, costs = job.get_guarantee(), reply.costs
+    ranks = list_last_ranks([costs.account_costs.quantiles, costs.total_costs, (CostQuantile(guarantee.fleet_size, 0.0),)])
+    ranks = ranks[ranks <= guarantee.fleet_size]
+    remainders = np.minimum(
+        compute_max_cost(guarantee.epsilon) - get_costs(costs.account_costs.quantiles, ranks),
+        compute_max_cost(reply.policy.total_epsilon) - get_costs(costs.total_costs, ranks),
+    )
+    round_counts = np.clip(remainders // guarantee.budget_per_round, 0, round_count)
+    return bool(np.diff(ranks, prepend=0) @ round_counts >= round_count * job.min_updates)
 
 
 def count_absent_clients(recorded: RecordedCosts, enrolled_count: int, present_count: int) -> int:

@@ -20,6 +20,12 @@ def summarise_costs(costs: Collection[float], weight: int = 1) -> CostQuantiles:
     )
 
 
+def scale_ranks(quantiles: CostQuantiles, factor: float) -> CostQuantiles:
+    """Return the same distribution for `factor` times as many clients."""
+    costs = {round(factor * item.last_rank): item.cost for item in reversed(quantiles)}
+    return tuple(CostQuantile(rank, cost) for rank, cost in sorted(costs.items()) if rank)
+
+
 def get_costs(quantiles: CostQuantiles, ranks: NDArray[np.int64]) -> NDArray[np.float64]:
     """Return the cost of the client at each of `ranks`, which start at 1."""
     costs = np.array([*(item.cost for item in quantiles), 0.0])

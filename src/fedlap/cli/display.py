@@ -7,7 +7,9 @@ from collections.abc import Iterable, Iterator, Sequence
 import rich.progress
 from rich.console import Console
 
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.eligibility import describe_eligibility
+from fedlap.protocol.fleet_messages import EligibleClients
+from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.operator_messages import JobStatus, LossDetail, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
 
@@ -36,6 +38,24 @@ def _describe_masking(job: JobDescriptor) -> list[tuple[str, str]]:
         ("clipping", f"at an RMS of {masking.clip_level * masking.scale:.3g}"),
         *rows,
     ]
+
+
+def format_eligible_clients(spec: JobSpec, clients: EligibleClients | None) -> str:
+    from fedlap.aggregation.eligible_clients import explain_no_eligible_client
+
+    if clients is None or not clients.sample_size:
+        text = "unknown, because " + ("no client has checked in" if clients else "the cluster did not answer")
+        planned = "all enrolled clients"
+    else:
+        text, planned = f"{clients.count:,} of {clients.fleet_size:,}", f"{max(clients.min_count, spec.clients_per_round):,}"
+        if clients.min_count < clients.max_count:
+            text = f"about {text} (95% interval {clients.min_count:,} to {clients.max_count:,})"
+        if cause := explain_no_eligible_client(spec.eligibility, clients):
+            text += f"; {escape_text(cause)}"
+        elif clients.max_count < (spec.fleet_size or spec.clients_per_round):
+            text += f", fewer than {'fleet_size' if spec.fleet_size else 'clients_per_round'}"
+    planned = f"fleet_size = {spec.fleet_size:,}" if spec.fleet_size else planned
+    return f"Eligible clients: {text}. The job is planned for {planned}."
 
 
 def format_descriptor(job: JobDescriptor) -> str:
@@ -91,6 +111,10 @@ def format_status(status: JobStatus) -> str:
     lines = [format_headline(status), f"Privacy: {escape_text(status.privacy)}"]
     if status.phase != "finished":  # A finished job's reason has them.
         lines += [f"Evaluation: {clause}" for clause in status.quality.list_clauses()]
+    if status.spec.eligibility:
+        lines.append(f"Eligibility: {escape_text(describe_eligibility(status.spec.eligibility))}")
+    if status.spec.priority != 1:
+        lines.append(f"Priority: {status.spec.priority:g}")
     if status.submitter:
         lines.append(f"Submitted by: {status.submitter}")
     if status.manifest_digests:

@@ -36,16 +36,23 @@ def validate_job(
     """Check a job file and its model, and show what would run under the cluster's or an assumed policy."""
     import asyncio
 
-    from fedlap.cli.display import format_descriptor
+    from fedlap.aggregation.eligible_clients import require_eligible_clients
+    from fedlap.cli.display import format_descriptor, format_eligible_clients
     from fedlap.operations.job_file import choose_default_policy, load_job_file, validate_job_file
     from fedlap.operations.jobs import validate_continuation
-    from fedlap.operations.key_holders import describe_policy, find_policy
+    from fedlap.operations.key_holders import CLUSTER_POLICY_SOURCE, describe_policy, find_policy
 
     spec, _ = load_job_file(job_file)
+    found = None if origin else asyncio.run(find_policy(profile, spec.eligibility))
+    if spec.eligibility:
+        clients = None
+        if origin or (found and found[1] == CLUSTER_POLICY_SOURCE):
+            clients = run_operator_call(profile, lambda client: client.count_eligible_clients(spec.eligibility))
+            require_eligible_clients(spec, clients)
+        typer.echo(format_eligible_clients(spec, clients), err=as_json)
     if origin is not None:
         job = run_operator_call(profile, lambda client: validate_continuation(client, job_file, origin))
         return print_result(job, format_descriptor, as_json)
-    found = asyncio.run(find_policy(profile))
     reply = found[0] if found else choose_default_policy(spec)
     source = f"Read from {found[1]}" if found else "Assumed, because no key holders answered"
     text = f"{describe_policy(reply.policy)} {source}." if reply else "The cluster has no key holders."
@@ -62,10 +69,13 @@ def submit_job(
         str | None,
         typer.Option(help="Your name for this submission. A repetition with it prints the first job's id."),
     ] = None,
+    after_job_id: Annotated[
+        str | None, typer.Option("--after", metavar="JOB", help="Start only once that job has ended.")
+    ] = None,
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
     as_json: JsonOption = False,
 ) -> None:
-    """Import the model, queue the job and print its id. What it protects goes to standard error."""
+    """Import the model, start the job and print its id. What it protects goes to standard error."""
     from fedlap.cli.display import escape_text, open_progress_display
     from fedlap.operations.jobs import submit_job_file
 
@@ -73,12 +83,14 @@ def submit_job(
         status = run_operator_call(
             profile,
             lambda client: submit_job_file(
-                client, job_file, origin, display.show_stage, inspect_model, idempotency_key=idempotency_key
+                client, job_file, origin, display.show_stage, inspect_model, idempotency_key=idempotency_key, after_job_id=after_job_id
             ),
         )
     typer.echo(f"Privacy: {escape_text(status.privacy)}", err=True)
     if status.latest_version or status.phase not in ("queued", "running"):
         typer.echo(f"This job was submitted earlier, and is {status.phase}. No job was added.", err=True)
+    if status.phase == "queued" and status.awaited_job_ids:
+        typer.echo(f"The job is queued: {status.reason}.", err=True)
     for job_id in status.expired_job_ids:
         typer.echo(f"Deleted job {job_id} and its versions, because of retained_job_count.", err=True)
     print_result(status, lambda status: status.job_id, as_json)

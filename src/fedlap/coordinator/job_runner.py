@@ -70,6 +70,11 @@ class JobRunner:
         return self._job_state == "running"
 
     @property
+    def is_model_unusable(self) -> bool:
+        has_errors = self.feedback.count_load_errors() >= self.chain.descriptor.min_updates
+        return has_errors and not self.chain.latest_version and not self.scheduler.invitations.readiness.ready
+
+    @property
     def weights(self) -> Mapping[str, float]:
         """They change with a version or a cohort, so that they cause no announcement of their own."""
         weights, pool = self._load.weights, self._pool
@@ -108,7 +113,6 @@ class JobRunner:
 
     def get_demand(self) -> JobDemand:
         job, invitations = self.chain.descriptor, self.scheduler.invitations
-        is_refused = not invitations.readiness.ready and self.feedback.count_load_errors() >= job.min_updates
         return JobDemand(
             submitted_at=self.job.submitted_unix_seconds,
             priority=job.spec.priority,
@@ -118,7 +122,7 @@ class JobRunner:
             period_seconds=invitations.period_seconds or 0.0,
             absent_count=len(invitations.readiness.absent),
             is_blocked=bool(
-                is_refused or self._find_storage_outage() or invitations.describe_budget_shortage()
+                self.is_model_unusable or self._find_storage_outage() or invitations.describe_budget_shortage()
             ),
         )
 

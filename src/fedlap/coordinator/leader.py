@@ -5,6 +5,7 @@ import functools
 import itertools
 from collections.abc import Callable
 
+from fedlap.aggregation.eligible_clients import count_eligible_clients, explain_no_eligible_client
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
@@ -88,6 +89,11 @@ class Leader:
             self._run_jobs(on_ready),
         )
 
+    def needs_operator(self, job: JobRecord) -> bool:
+        """Return whether the job spends no budget unless someone acts."""
+        runner = self._supervisor.runners.get(job.job_id)
+        return job.phase == "paused" or (runner is not None and runner.is_model_unusable)
+
     def describe_job(self, job: JobRecord, *, has_history: bool = True) -> JobStatus:
         runner = self._supervisor.runners.get(job.job_id) if job.phase == "running" else None
         reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job, self.store.state)
@@ -147,6 +153,10 @@ class Leader:
         )
 
     def _explain_missing_clients(self, job: JobRecord) -> list[str]:
+        if eligibility := job.spec.eligibility:
+            clients = count_eligible_clients(self.pool.get_fleet_sample(), eligibility)
+            if cause := explain_no_eligible_client(eligibility, clients):
+                return [cause]
         counts = self._supervisor.allocator.count_competing_clients(job.job_id)
         return [
             f"{format_count(count, 'eligible client serves', 'eligible clients serve')} job {job_id}"

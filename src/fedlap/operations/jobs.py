@@ -23,6 +23,7 @@ from fedlap.operations.job_file import (
     require_model,
 )
 from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
@@ -87,10 +88,10 @@ async def resolve_version(client: OperatorClient, reference: str) -> tuple[JobSt
 
 
 async def get_cluster_policy(
-    client: OperatorClient, account: str | None, origin_id: str | None = None
+    client: OperatorClient, account: str | None, origin_id: str | None = None, eligibility: Eligibility | None = None
 ) -> PolicyReply | None:
     try:
-        return await client.get_policy(account, origin_id)
+        return await client.get_policy(account, origin_id, eligibility)
     except InvalidInputError:
         return None  # The cluster has no key holders.
 
@@ -105,7 +106,7 @@ async def validate_continuation(client: OperatorClient, path: Path, origin: str)
     account = earlier.guarantee.account if earlier.guarantee else None
     spec, _ = load_job_file(path)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.layout, f"{status.job_id}@{version}")
-    return plan_job(job, await get_cluster_policy(client, account, status.job_id), earlier)
+    return plan_job(job, await get_cluster_policy(client, account, status.job_id, spec.eligibility), earlier)
 
 
 async def submit_job_file(
@@ -116,11 +117,13 @@ async def submit_job_file(
     inspect_model: InspectModel | None = None,
     *,
     idempotency_key: str | None = None,
+    after_job_id: str | None = None,
 ) -> JobStatus:
     """Submit the job in `path`. It starts from the version `origin` if given, else from the file's model.
 
     For the shipped trainer, pass fedlap.training.inspection.inspect_model as `inspect_model`.
     A repetition with the same `idempotency_key` returns the status of the first job, and creates none.
+    The job stays queued until `after_job_id` and the job of `origin` have ended.
     """
     validate_idempotency_key(idempotency_key)
     spec, model = load_job_file(path)
@@ -128,7 +131,7 @@ async def submit_job_file(
     if origin is not None:
         status, version = await resolve_version(client, origin)
         reference = VersionReference(status.job_id, version)
-        return await client.submit_job(JobSubmission(job_id, spec, None, reference, idempotency_key))
+        return await client.submit_job(JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id))
     require_model(path, model)
     await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
     with open_scratch_directory() as directory:
@@ -145,7 +148,7 @@ async def submit_job_file(
             return store.get_path(digest)
 
         imported_model = await asyncio.to_thread(import_job_model, path, write_blob, inspect_model)
-        submission = JobSubmission(job_id, spec, imported_model, None, idempotency_key)
+        submission = JobSubmission(job_id, spec, imported_model, None, idempotency_key, after_job_id)
         return await client.submit_job(submission, get_blob_path)
 
 

@@ -31,6 +31,7 @@ from fedlap.operations.provisioning import (
     write_cluster,
 )
 from fedlap.operations.topology import Topology
+from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
@@ -195,14 +196,17 @@ def write_enrolments(
     enroller.record_clients(directory, client_ids)
 
 
-async def find_policy(profile_path: Path) -> tuple[PolicyReply | None, str] | None:
+CLUSTER_POLICY_SOURCE = "the cluster's key holders"
+
+
+async def find_policy(profile_path: Path, eligibility: Eligibility | None = None) -> tuple[PolicyReply | None, str] | None:
     """Return the policy of the cluster of `profile_path` (None without key holders), and its source."""
     if not profile_path.exists():
         return None
     profile = load_access_profile(profile_path)
     with contextlib.suppress(FedlapError, TimeoutError):
         async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
-            return await get_cluster_policy(client, None), "the cluster's key holders"
+            return await get_cluster_policy(client, None, None, eligibility), CLUSTER_POLICY_SOURCE
     if not has_topology(directory := profile_path.parent / KEY_HOLDER_DIRECTORY_NAME):
         return None
     return PolicyReply(load_policy(directory), (), count_enrolments(directory), True), str(directory)

@@ -24,6 +24,8 @@ from fedlap.protocol.accountability import (
     SignatureReply,
 )
 from fedlap.protocol.cdn import CDN_COMMAND_PATH, CdnCommand, CdnReply, CdnSettings
+from fedlap.protocol.eligibility import Eligibility
+from fedlap.protocol.fleet_messages import EligibleClients
 from fedlap.protocol.errors import (
     ConflictError,
     FencedError,
@@ -146,11 +148,16 @@ class OperatorClient:
         await asyncio.sleep(end_time - time.monotonic())
         return later_ids
 
-    async def get_policy(self, account: str | None = None, origin_id: str | None = None) -> PolicyReply:
-        """Return the key holders' policy, the costs in `account`, and whether they cover `origin_id`."""
-        parameters = {"account": account, "origin": origin_id}
-        query = urlencode({name: value for name, value in parameters.items() if value is not None})
-        return await self._call_leader("GET", f"{api.POLICY_PATH}?{query}", None, PolicyReply)
+    async def get_policy(
+        self, account: str | None = None, origin_id: str | None = None, eligibility: Eligibility | None = None
+    ) -> PolicyReply:
+        """Return the policy, the eligible clients' costs in `account`, and whether they cover `origin_id`."""
+        query = api.PolicyQuery(eligibility or {}, account, origin_id)
+        return await self._call_leader("POST", api.POLICY_PATH, query, PolicyReply)
+
+    async def count_eligible_clients(self, eligibility: Eligibility) -> EligibleClients:
+        query = api.EligibilityQuery(eligibility)
+        return await self._call_leader("POST", api.ELIGIBLE_CLIENTS_PATH, query, EligibleClients)
 
     async def send_enrolled_count(self, count: int, summary: key_api.CredentialSummary | None = None) -> None:
         """The profile must be that of the key holders."""

@@ -1,4 +1,4 @@
-"""The stored and wire form of aggregation/fleet_sample.py."""
+"""The stored and wire form of aggregation/fleet_sample.py, and the estimates from it."""
 
 import msgspec
 
@@ -12,10 +12,8 @@ class SampledClient(Message, frozen=True):
     token_id: str
     seen_at: float
     """The time of its latest check-in. In a SampleSnapshot it is relative to the snapshot's creation."""
-    job_id: str | None = None
-    """The job that was announced at that time."""
-    first_version: int = 0
-    """That job's latest version at the client's first check-in."""
+    first_versions: dict[str, int] = msgspec.field(default_factory=dict)
+    """By recent job with a guarantee, its latest version at the client's first check-in during it."""
     is_unable: bool = False
     """It could not train a job, for another cause than its budget, and has loaded no model since."""
     attributes: Attributes = msgspec.field(default_factory=dict)
@@ -31,6 +29,27 @@ class SampleSnapshot(Message, frozen=True):
     clients: tuple[SampledClient, ...] = ()
     bit_count: int = 0
     """As in HashSample."""
+
+
+class UnmetCondition(msgspec.Struct, frozen=True):
+    name: str
+    is_reported: bool
+    common_texts: tuple[str, ...]
+    """Untrusted: the most common values of the attribute, or unless it is_reported the most common names."""
+
+
+class EligibleClients(msgspec.Struct, frozen=True, kw_only=True):
+    count: int
+    min_count: int
+    max_count: int
+    """The 95% interval of `count`."""
+    fleet_size: int
+    """The enrolled clients, or those that have checked in if they are more."""
+    sample_size: int
+    is_sample_complete: bool
+    """It has every client that has checked in."""
+    unmet_conditions: tuple[UnmetCondition, ...] = ()
+    """Those that no sampled client meets."""
 
 
 class FleetSnapshot(Message, frozen=True):

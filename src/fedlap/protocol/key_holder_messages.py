@@ -46,6 +46,8 @@ CostQuantiles = tuple[CostQuantile, ...]
 class CostRequest(Message, frozen=True):
     account: Annotated[str, msgspec.Meta(max_length=64)] | None = None
     """None is all jobs together."""
+    client_ids: Annotated[frozenset[Identifier], msgspec.Meta(max_length=4096)] | None = None
+    """None is all clients."""
 
 
 class RecordedCosts(Message, frozen=True):

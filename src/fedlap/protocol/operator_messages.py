@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
@@ -18,7 +19,8 @@ JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or
 SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> empty; it has no effect
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
 BLOB_SEGMENT_PATH = "/operator/v1/blobs/{digest}/segments"  # PUT ?offset=N&size_bytes=TOTAL -> StagedSize
-POLICY_PATH = "/operator/v1/policy"  # GET [?account=ID] -> the key holders' PolicyReply
+POLICY_PATH = "/operator/v1/policy"  # GET with a PolicyQuery, or POST PolicyQuery -> PolicyReply
+ELIGIBLE_CLIENTS_PATH = "/operator/v1/eligible-clients"  # POST EligibilityQuery -> EligibleClients
 DRAIN_PATH = "/operator/v1/aggregators/drain"  # POST DrainRequest -> empty
 NODE_STATUS_PATH = "/operator/v1/node"  # GET -> CoordinatorStatus; every coordinator answers
 COMMANDS_PATH = "/operator/v1/commands"  # GET -> CommandCount
@@ -99,6 +101,15 @@ def validate_idempotency_key(key: str | None) -> None:
             f"idempotency_key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters; "
             f"got {reprlib.repr(key)}"
         )
+
+
+class EligibilityQuery(Message, frozen=True):
+    eligibility: Eligibility = msgspec.field(default_factory=dict)
+
+
+class PolicyQuery(EligibilityQuery, frozen=True):
+    account: str | None = None
+    origin: str | None = None
 
 
 class CommandQuery(Message, frozen=True):

@@ -129,6 +129,8 @@ class BudgetReport(Message, frozen=True):
     """The further rounds that it will pay for."""
     paid_rounds: Annotated[tuple[Count, ...], msgspec.Meta(max_length=REPORTED_ROUND_COUNT)] = ()
     """The latest rounds that it has paid for in this job."""
+    remaining_total_cost: _Cost | None = None
+    """What its policy's max_total_epsilon leaves for all jobs. None without that limit."""
 
     @property
     def last_charged_round(self) -> int:

@@ -47,6 +47,7 @@ class PrivacyAccount:
         self._charges: JobCharges | None = None
         """None unless the job has a budget."""
         self._remaining_cost = math.inf
+        self._max_total_cost = compute_max_cost(enrolment.total_epsilon) if enrolment else math.inf
         self._limit_name = ""
         self._refused_rounds: set[int] = set()
         if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
@@ -61,7 +62,7 @@ class PrivacyAccount:
         account_cost = earlier_cost + self._charges.cost
         self._remaining_cost, self._limit_name = min(
             (compute_max_cost(guarantee.epsilon) - account_cost, "the job's privacy_epsilon"),
-            (compute_max_cost(enrolment.total_epsilon) - ledger.spent_cost, "the policy's max_total_epsilon"),
+            (self._max_total_cost - ledger.spent_cost, "the policy's max_total_epsilon"),
         )
         if ledger.spent_cost >= UNKNOWN_COST:
             self._remaining_cost, self._limit_name = 0.0, "a budget whose record.json was unreadable"
@@ -103,7 +104,10 @@ class PrivacyAccount:
         if (allowance := self._get_allowance()) is None:
             return None
         # The planner takes a charged round for one that the client can deliver.
-        return BudgetReport(0.0) if self._refused_rounds else allowance.create_report()
+        if self._refused_rounds:
+            return BudgetReport(0.0)
+        total_cost = max(self._max_total_cost - self.ledger.spent_cost, 0.0)
+        return replace(allowance.create_report(), remaining_total_cost=total_cost if total_cost < math.inf else None)
 
     def _get_allowance(self) -> Allowance | None:
         if self._charges is None:

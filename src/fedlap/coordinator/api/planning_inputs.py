@@ -1,47 +1,103 @@
-"""The policy, the clients and their budgets, from which a submission or a validation plans."""
+"""The policy, the clients and their budgets, from which a submission, a validation or a resumption plans."""
 
 import asyncio
 import math
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from fedlap.aggregation.available_budget import (
     JobUsage,
+    can_finish_job,
     count_absent_clients,
     predict_costs,
     summarise_reports,
 )
+from fedlap.aggregation.cost_quantiles import scale_ranks
+from fedlap.aggregation.eligible_clients import count_eligible_clients
 from fedlap.coordinator.api.origin_coverage import find_ledger_entries
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
-from fedlap.protocol.key_holder_messages import CostQuantiles, FleetCosts, PolicyReply, RecordedCosts
+from fedlap.protocol.eligibility import Condition
+from fedlap.protocol.fleet_messages import EligibleClients
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
 
 
-async def fetch_policy(leader: Leader, account: str | None, origin_id: str | None) -> PolicyReply:
-    """Return the key holders' reply with the costs and the clients that limit a new job in `account`."""
+async def fetch_eligible_clients(leader: Leader, eligibility: Mapping[str, Condition]) -> EligibleClients:
+    key_holders = leader.key_holders
+    enrolled_count = (await key_holders.get_policy()).enrolled_count if key_holders.is_configured else 0
+    (sample := leader.pool.get_fleet_sample()).discard_expired_clients(get_time())
+    return count_eligible_clients(sample, eligibility, enrolled_count)
+
+
+async def fetch_policy(
+    leader: Leader, account: str | None, origin_id: str | None, eligibility: Mapping[str, Condition] | None = None, resumed_id: str | None = None
+) -> PolicyReply:
+    """Return the key holders' reply with the costs and the clients that limit a new job in `account`.
+
+    With `eligibility` it describes only the eligible clients, at the lower end of their count's interval.
+    The jobs that await `resumed_id` reserve nothing, because they spend after it.
+    """
     key_holders = leader.key_holders
     reply, costs, recorded = await key_holders.get_policy(), FleetCosts(), RecordedCosts()
     # The state is read before the costs, so a round that commits in between counts twice, and not never.
     state, sample = leader.store.state, leader.pool.get_fleet_sample()
-    unended_jobs = await leader.blobs.load_descriptors([job for job in state.jobs if not job.has_ended])
-    usages = [JobUsage(descriptor, job.latest_version) for job, descriptor in unended_jobs]
+    reserving_jobs = await leader.blobs.load_descriptors(
+        job
+        for job in state.jobs
+        if not job.has_ended and resumed_id not in job.awaited_job_ids and (job.job_id == origin_id or not leader.needs_operator(job))
+    )
+    sample.discard_expired_clients(get_time())
+    client_ids, scale = None, 1.0
+    if eligibility and sample.present.values:
+        client_ids = sample.list_eligible_ids(eligibility)
+        clients = count_eligible_clients(sample, eligibility, reply.enrolled_count)
+        reply, scale = replace(reply, enrolled_count=clients.min_count), clients.min_count / max(clients.count, 1)
 
-    async def predict_quantiles(recorded: RecordedCosts, account: str | None) -> CostQuantiles:
-        paid = [recorded.quantiles, *summarise_reports(sample, account)]
-        return await asyncio.to_thread(predict_costs, paid, usages, account, reply.policy.total_epsilon)
+    def compute_overlap(job: JobDescriptor) -> float:
+        other_ids = sample.list_eligible_ids(job.spec.eligibility) if client_ids else set()
+        return len(other_ids.intersection(client_ids or ())) / len(other_ids) if other_ids else 1.0
+
+    usages = [JobUsage(item, job.latest_version, compute_overlap(item)) for job, item in reserving_jobs]
+
+    async def predict_account_costs(account: str | None) -> RecordedCosts:
+        nonlocal recorded
+        recorded, total_epsilon = await key_holders.get_costs(account, client_ids), reply.policy.total_epsilon
+        if client_ids is not None:
+            recorded = replace(recorded, quantiles=scale_ranks(recorded.quantiles, scale * sample.present.weight))
+        reported = summarise_reports(sample, account, total_epsilon, client_ids)
+        paid = [recorded.quantiles, *(scale_ranks(item, scale) for item in reported)]
+        quantiles = await asyncio.to_thread(predict_costs, paid, usages, account, total_epsilon)
+        return replace(recorded, quantiles=quantiles)
 
     if account is not None:
-        recorded = await key_holders.get_costs(account)
-        quantiles = await predict_quantiles(recorded, account)
-        costs = replace(costs, account_costs=replace(recorded, quantiles=quantiles))
+        costs = replace(costs, account_costs=await predict_account_costs(account))
     if reply.policy.total_epsilon < math.inf:
-        recorded = await key_holders.get_costs(None)
-        quantiles = await predict_quantiles(recorded, None)
-        costs = replace(costs, total_costs=quantiles)
+        costs = replace(costs, total_costs=(await predict_account_costs(None)).quantiles)
     if origin_id is not None:
         digests = await find_ledger_entries(origin_id, state, leader.blobs, key_holders)
         costs = replace(costs, origin_entry_digests=digests)
-    sample.discard_expired_clients(get_time())
-    present_count = sample.count_able_clients()
+    present_count = sample.count_able_clients(eligibility)
     absent_count = count_absent_clients(recorded, reply.enrolled_count, present_count)
     return replace(reply, costs=replace(costs, absent_count=absent_count, present_count=present_count))
+
+
+async def explain_lost_budget(leader: Leader, job_id: str) -> str | None:
+    """Return why a paused job must not resume: later jobs were planned with the budget that it needs."""
+    state = leader.store.state
+    if (job := state.find_job(job_id)) is None or job.phase != "paused":
+        return None
+    active_time = job.active_unix_seconds or job.submitted_unix_seconds
+    later_ids = [item.job_id for item in state.jobs if item.submitted_unix_seconds > active_time and job_id not in (item.job_id, *item.awaited_job_ids)]
+    for _, descriptor in await leader.blobs.load_descriptors([job] if later_ids else []):
+        if (guarantee := descriptor.guarantee) is None:
+            return None
+        # The ledger already has the open rounds.
+        reply = await fetch_policy(leader, guarantee.account, None, job.spec.eligibility, job_id)
+        if not can_finish_job(descriptor, job.spec.rounds - job.latest_version - len(job.cohorts), reply):
+            return (
+                f"cannot resume job {job_id}: later jobs ({', '.join(later_ids[-3:])}) have spent or reserved the "
+                f"privacy budget that it needs; cancel those, or cancel it and submit a shorter job --from {job_id}"
+            )
+    return None

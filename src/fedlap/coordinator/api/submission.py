@@ -9,11 +9,12 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from fedlap.aggregation.eligible_clients import require_eligible_clients
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
-from fedlap.coordinator.api.planning_inputs import fetch_policy
+from fedlap.coordinator.api.planning_inputs import fetch_eligible_clients, fetch_policy
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
@@ -77,6 +78,8 @@ class Submission:
         assert model is not None
         _check_layout(model)
         await self._list_awaited_ids(None)
+        if eligibility := message.spec.eligibility:
+            require_eligible_clients(message.spec, await fetch_eligible_clients(self._leader, eligibility))
         descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)
         planned, _ = await self._plan_job(descriptor)
         await self._space.require_cluster_space(self._store.state, planned, dict(list_blob_sizes(model)))
@@ -143,7 +146,7 @@ class Submission:
         account = descriptor.job_id if key is None else _derive_account(self._store, key)
         account = origin.guarantee.account if origin and origin.guarantee else account
         if self._leader.key_holders.is_configured:
-            policy = await fetch_policy(self._leader, account, origin.job_id if origin else None)
+            policy = await fetch_policy(self._leader, account, origin.job_id if origin else None, descriptor.spec.eligibility)
         entry_digests = policy.costs.origin_entry_digests if policy else None
         job = await asyncio.to_thread(plan_job, descriptor, policy, origin)
         if job.guarantee is not None:

@@ -17,6 +17,8 @@ from fedlap.protocol.privacy import BudgetReport
 
 # The unmeasured clients count with a mean that is this many standard errors below that of the measured ones.
 _DEVIATION_COUNT = 2.0
+# With fewer eligible clients in the sample of a large fleet, their rate of arrival is unknown.
+_MIN_SAMPLED_COUNT = 64
 
 
 def _count_usable_rounds(affordable_count: int, round_count: int) -> float:
@@ -43,9 +45,11 @@ class BudgetSupply:
             self._failed_count += measured.weight * client.is_unable
         self._arrival_counts: Counter[int] = Counter()
         """The clients that have checked in during the job, by its latest version at their first time."""
-        for client in present.values.values():
-            if client.job_id == self._job.job_id:
-                self._arrival_counts[client.first_version] += present.weight
+        eligible_ids = self._fleet.list_eligible_ids(self._job.spec.eligibility) if self._job.guarantee else set()
+        for client_id in eligible_ids:
+            if (version := present.values[client_id].first_versions.get(self._job.job_id)) is not None:
+                self._arrival_counts[version] += present.weight
+        self._is_rare = present.weight > 1 and len(eligible_ids) < _MIN_SAMPLED_COUNT
         self._known_count = max(self._arrival_counts.total(), self._client_counts.total())
 
     @property
@@ -74,7 +78,7 @@ class BudgetSupply:
         job = self._job
         if job.spec.fleet_size is not None:
             return None
-        client_count = max(self._known_count, self._fleet.count_able_clients())
+        client_count = max(self._known_count, self._fleet.count_able_clients(job.spec.eligibility))
         update_count = self._estimate_update_count(
             self._client_counts,
             job.spec.rounds,
@@ -115,7 +119,7 @@ class BudgetSupply:
         if job.spec.fleet_size is not None or version > 0:
             return limit
         # The first cohorts precede any rate of arrivals. They spend only the surplus of describe_shortage.
-        client_count = max(self._known_count, self._fleet.count_able_clients())
+        client_count = max(self._known_count, self._fleet.count_able_clients(job.spec.eligibility))
         update_count = self._estimate_update_count(client_counts, round_count, client_count)
         surplus_count = update_count - round_count * job.min_updates
         return min(limit, job.min_updates + surplus_count / (job.open_round_count + 1))
@@ -150,7 +154,7 @@ class BudgetSupply:
         if (guarantee := self._job.guarantee) is None:
             return 0.0
         max_count = max(guarantee.fleet_size - self._known_count, 0)
-        if version == 0:  # No rate is known yet.
+        if version == 0 or self._is_rare:  # No rate is known.
             return max_count
         # The clients of the sample's first version were there before it.
         first_version = min(self._arrival_counts, default=version)
