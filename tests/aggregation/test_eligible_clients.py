@@ -1,7 +1,11 @@
 import numpy as np
 import pytest
 
-from fedlap.aggregation.eligible_clients import count_eligible_clients, estimate_count_range, require_eligible_clients
+from fedlap.aggregation.eligible_clients import (
+    count_eligible_clients,
+    estimate_count_range,
+    require_eligible_clients,
+)
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.errors import InvalidInputError
@@ -10,8 +14,12 @@ from tests.aggregation.test_fleet_sample import record_clients
 
 
 def create_sample(client_count):
-    sample = record_clients(FleetSample(), range(client_count), CheckIn(attributes={"locale": "en", "ram": "8"}))
-    return record_clients(sample, range(client_count // 4), CheckIn(attributes={"locale": "de", "ram": "6"}), 1)
+    sample = record_clients(
+        FleetSample(), range(client_count), CheckIn(attributes={"locale": "en", "ram": "8"})
+    )
+    return record_clients(
+        sample, range(client_count // 4), CheckIn(attributes={"locale": "de", "ram": "6"}), 1
+    )
 
 
 @pytest.mark.parametrize("eligible_count", [100, 300, 1000, 3000, 10_000, 200_000])
@@ -23,7 +31,9 @@ def test_the_lower_bound_rarely_exceeds_the_count_of_a_rare_attribute(eligible_c
 
 
 def test_the_count_is_exact_once_all_enrolled_clients_of_a_small_fleet_have_checked_in():
-    exact, partial = (count_eligible_clients(create_sample(400), {"locale": "de"}, count) for count in (400, 4000))
+    exact, partial = (
+        count_eligible_clients(create_sample(400), {"locale": "de"}, count) for count in (400, 4000)
+    )
     assert (exact.min_count, exact.count, exact.max_count) == (100, 100, 100)
     assert 800 < partial.min_count < partial.count == 1000 < partial.max_count < 1200
 
@@ -37,7 +47,9 @@ def test_the_count_is_exact_once_all_enrolled_clients_of_a_small_fleet_have_chec
         (20_000, {"canary": True}, r"sampled clients reports the attribute canary .* miss up to \d\d$", True),
     ],
 )
-def test_a_job_without_an_eligible_client_is_refused_with_the_cause(client_count, eligibility, message, accepts_fleet_size):
+def test_a_job_without_an_eligible_client_is_refused_with_the_cause(
+    client_count, eligibility, message, accepts_fleet_size
+):
     def require_clients(fleet_size):
         spec = JobSpec(rounds=2, clients_per_round=2, eligibility=eligibility, fleet_size=fleet_size)
         require_eligible_clients(spec, count_eligible_clients(create_sample(client_count), eligibility))

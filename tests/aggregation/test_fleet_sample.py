@@ -69,7 +69,10 @@ def test_a_first_contact_is_an_arrival_in_every_running_job_and_a_merge_keeps_th
         for job_id, version in versions.items():
             record_clients(samples[now], [1], FIRST_CONTACT, now, version, job_id, FormalGuarantee(epsilon=1))
         record_clients(samples[now], [0], now=now, job_id=None)
-    assert merge_samples(samples[::order], now=9.0).present.values["client-0"].first_versions == {"a": 0, "b": 1}
+    assert merge_samples(samples[::order], now=9.0).present.values["client-0"].first_versions == {
+        "a": 0,
+        "b": 1,
+    }
 
 
 def test_the_budgets_of_all_running_jobs_are_kept_and_of_few_ended_ones():
@@ -103,13 +106,6 @@ def test_client_that_cannot_load_a_model_counts_again_once_it_has_loaded_one():
     sample, failure = FleetSample(), CheckIn("job", is_available=False, refusal=JobRefusal("load_error"))
     check_ins = (failure, FIRST_CONTACT, CheckIn("job", 0, 0))
     assert [record_clients(sample, [0], item).count_able_clients() for item in check_ins] == [0, 0, 1]
-
-
-def test_only_the_latest_jobs_keep_their_budgets():
-    sample = FleetSample()
-    for index in range(6):
-        record_clients(sample, [0], report_budget(1.0), now=index, job_id=str(index))
-    assert list(sample.measured) == ["2", "3", "4", "5"]
 
 
 def test_corrupt_file_gives_an_empty_sample(tmp_path):

@@ -65,7 +65,10 @@ class Planner:
             self.sample.record_report(report, check_in.job_id, 0, get_time(), guarantee)
 
     def report_cost(self, indexes, job, cost, remaining_total_cost=None):
-        budget = BudgetReport(max(compute_max_cost(job.guarantee.epsilon) - cost, 0.0), remaining_total_cost=remaining_total_cost)
+        budget = BudgetReport(
+            max(compute_max_cost(job.guarantee.epsilon) - cost, 0.0),
+            remaining_total_cost=remaining_total_cost,
+        )
         self.record_check_ins(indexes, CheckIn(job.job_id, 0, 0, budget=budget), job.guarantee)
 
     async def plan_job(self, job_id, origin=None, **settings):
@@ -80,7 +83,16 @@ class Planner:
         self._descriptors[job.job_id] = job
         others = [item for item in self.store.state.jobs if item.job_id != job.job_id]
         self.store.state = ServiceState(
-            jobs=(*others, replace(create_job()[1], job_id=job.job_id, phase=phase, spec=job.spec, submitted_unix_seconds=len(others)))
+            jobs=(
+                *others,
+                replace(
+                    create_job()[1],
+                    job_id=job.job_id,
+                    phase=phase,
+                    spec=job.spec,
+                    submitted_unix_seconds=len(others),
+                ),
+            )
         )
 
     async def run_job(self, job_id, origin=None, released_count=ROUND_COUNT, **settings):
@@ -127,7 +139,8 @@ async def test_a_spent_total_limit_refuses_a_job_until_more_clients_are_enrolled
 
 
 @pytest.mark.parametrize(
-    ("policy", "phase"), [*itertools.product([POLICY, TOTAL_POLICY], ["queued", "running"]), (POLICY, "paused")]
+    ("policy", "phase"),
+    [*itertools.product([POLICY, TOTAL_POLICY], ["queued", "running"]), (POLICY, "paused")],
 )
 async def test_a_job_reserves_its_budget_and_costs_none_if_it_is_cancelled_before_a_round(policy, phase):
     async with run_planner(policy) as planner:
@@ -147,7 +160,7 @@ async def test_a_paused_job_reserves_nothing_and_resumes_only_if_its_budget_is_l
         planner.record_job(await planner.plan_job("first", privacy_epsilon=4.0), "paused")
         planner.record_job(second := await planner.plan_job("second", privacy_epsilon=epsilon), "running")
         assert second == alone
-        assert ("later jobs (second)" in (await explain_lost_budget(planner, "first") or "")) == is_refused
+        assert ("such as second" in (await explain_lost_budget(planner, "first") or "")) == is_refused
         planner.record_job(second, "cancelled")
         assert await explain_lost_budget(planner, "first") is None
 
@@ -163,7 +176,9 @@ async def test_the_costs_of_one_locale_limit_no_job_of_another(policy, cost_sour
 
     async with run_planner(policy, enrolled_count=4) as planner:
         record_locales()
-        first = await planner.run_job("first", released_count=ROUND_COUNT * (cost_source == "ledger"), **german)
+        first = await planner.run_job(
+            "first", released_count=ROUND_COUNT * (cost_source == "ledger"), **german
+        )
         if cost_source == "reservation":
             planner.record_job(first, "running")
         elif cost_source == "reports":

@@ -12,8 +12,8 @@ from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.operations.provisioning import create_access_profile, get_node_directory
-from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.eligibility import AttributeRange
+from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore

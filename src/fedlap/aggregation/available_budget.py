@@ -39,7 +39,11 @@ def summarise_reports(
         return client.unavailable_cost if account in (None, client.account) else 0.0
 
     for clients in sample.measured.values():
-        costs = (get_spent_cost(item) for key, item in clients.values.items() if client_ids is None or key in client_ids)
+        costs = (
+            get_spent_cost(item)
+            for key, item in clients.values.items()
+            if client_ids is None or key in client_ids
+        )
         weight = clients.weight if client_ids is None else max(clients.weight, sample.present.weight)
         yield summarise_costs([cost for cost in costs if cost > 0], weight)
 
@@ -84,7 +88,9 @@ def _reserve_costs(
         return paid
     mean_cost = min((job.spec.rounds - version) * guarantee.mean_round_cost, max_cost)
     cohort = _charge_cohort(paid, CostQuantile(math.ceil(share * job.max_cohort_size), max_cost), cost_limit)
-    fleet = _charge_fleet(paid, CostQuantile(math.ceil(share * guarantee.fleet_size), mean_cost), max_cost, cost_limit)
+    fleet = _charge_fleet(
+        paid, CostQuantile(math.ceil(share * guarantee.fleet_size), mean_cost), max_cost, cost_limit
+    )
     return combine_costs(np.maximum, [paid, cohort, fleet])
 
 
@@ -107,7 +113,9 @@ def predict_costs(
 def can_finish_job(job: JobDescriptor, round_count: int, reply: PolicyReply) -> bool:
     """Return whether the budgets in `reply` pay for min_updates in `round_count` more rounds of `job`."""
     guarantee, costs = job.get_guarantee(), reply.costs
-    ranks = list_last_ranks([costs.account_costs.quantiles, costs.total_costs, (CostQuantile(guarantee.fleet_size, 0.0),)])
+    ranks = list_last_ranks(
+        [costs.account_costs.quantiles, costs.total_costs, (CostQuantile(guarantee.fleet_size, 0.0),)]
+    )
     ranks = ranks[ranks <= guarantee.fleet_size]
     remainders = np.minimum(
         compute_max_cost(guarantee.epsilon) - get_costs(costs.account_costs.quantiles, ranks),

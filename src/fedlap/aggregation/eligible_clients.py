@@ -14,7 +14,8 @@ from fedlap.protocol.fleet_messages import EligibleClients, UnmetCondition
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.wording import format_count
 
-_DEVIATION_COUNT = 1.96
+# With 1.96, the lower bound of a rare attribute is too high in over 3% of the samples.
+_DEVIATION_COUNT = 2.1
 _MAX_LISTED_COUNT = 8
 
 
@@ -70,7 +71,8 @@ def explain_no_eligible_client(eligibility: Mapping[str, Condition], clients: El
         f"{subject} meets {describe_condition(item.name, eligibility[item.name])} "
         f"(reported values: {', '.join(item.common_texts)})"
         if item.is_reported
-        else f"{subject} reports the attribute {item.name} (reported: {', '.join(item.common_texts) or 'none'})"
+        else f"{subject} reports the attribute {item.name} "
+        f"(reported: {', '.join(item.common_texts) or 'none'})"
         for item in clients.unmet_conditions
     ]
     return "; ".join(clauses) or f"{subject} meets all conditions of eligibility together"

@@ -160,6 +160,8 @@ class FleetSample:
             job_id: max((item.seen_at for item in sample.values.values()), default=-math.inf)
             for job_id, sample in self.measured.items()
         }
-        old_jobs = sorted(((time, key) for key, time in report_times.items() if time < max_time), reverse=True)
+        old_jobs = sorted(
+            ((time, key) for key, time in report_times.items() if time < max_time), reverse=True
+        )
         for _, job_id in old_jobs[max_count:]:
             del self.measured[job_id]

@@ -47,7 +47,10 @@ def format_eligible_clients(spec: JobSpec, clients: EligibleClients | None) -> s
         text = "unknown, because " + ("no client has checked in" if clients else "the cluster did not answer")
         planned = "all enrolled clients"
     else:
-        text, planned = f"{clients.count:,} of {clients.fleet_size:,}", f"{max(clients.min_count, spec.clients_per_round):,}"
+        text, planned = (
+            f"{clients.count:,} of {clients.fleet_size:,}",
+            f"{max(clients.min_count, spec.clients_per_round):,}",
+        )
         if clients.min_count < clients.max_count:
             text = f"about {text} (95% interval {clients.min_count:,} to {clients.max_count:,})"
         if cause := explain_no_eligible_client(spec.eligibility, clients):

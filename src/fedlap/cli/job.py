@@ -47,7 +47,9 @@ def validate_job(
     if spec.eligibility:
         clients = None
         if origin or (found and found[1] == CLUSTER_POLICY_SOURCE):
-            clients = run_operator_call(profile, lambda client: client.count_eligible_clients(spec.eligibility))
+            clients = run_operator_call(
+                profile, lambda client: client.count_eligible_clients(spec.eligibility)
+            )
             require_eligible_clients(spec, clients)
         typer.echo(format_eligible_clients(spec, clients), err=as_json)
     if origin is not None:
@@ -83,7 +85,13 @@ def submit_job(
         status = run_operator_call(
             profile,
             lambda client: submit_job_file(
-                client, job_file, origin, display.show_stage, inspect_model, idempotency_key=idempotency_key, after_job_id=after_job_id
+                client,
+                job_file,
+                origin,
+                display.show_stage,
+                inspect_model,
+                idempotency_key=idempotency_key,
+                after_job_id=after_job_id,
             ),
         )
     typer.echo(f"Privacy: {escape_text(status.privacy)}", err=True)

@@ -122,7 +122,9 @@ class JobRunner:
             period_seconds=invitations.period_seconds or 0.0,
             absent_count=len(invitations.readiness.absent),
             is_blocked=bool(
-                self.is_model_unusable or self._find_storage_outage() or invitations.describe_budget_shortage()
+                self.is_model_unusable
+                or self._find_storage_outage()
+                or invitations.describe_budget_shortage()
             ),
         )
 

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -152,7 +152,11 @@ class Budgets:
         ]
 
     async def summarise_costs(
-        self, state: KeyHolderState, account: str | None, revoked_subjects: Iterable[str], client_ids: Collection[str] | None = None
+        self,
+        state: KeyHolderState,
+        account: str | None,
+        revoked_subjects: Iterable[str],
+        client_ids: Collection[str] | None = None,
     ) -> RecordedCosts:
         """Return the costs in `account`, or with None in all, as they would be if all jobs ended now."""
         jobs = [job for job in state.jobs.values() if account in (None, job.account)]
@@ -171,7 +175,11 @@ class Budgets:
             spendings = self._ledger.entry_set.sum_charges(charges)
 
             def select_sampled(subjects: Iterable[str]) -> dict[str, Spending]:
-                hashes = ((subject, hash_client_id(subject)) for subject in subjects if client_ids is None or subject in client_ids)
+                hashes = (
+                    (subject, hash_client_id(subject))
+                    for subject in subjects
+                    if client_ids is None or subject in client_ids
+                )
                 return {subject: spendings[key] for subject, key in hashes if key >> (64 - sample_bits) == 0}
 
             for key, costs in open_costs.items():
@@ -182,7 +190,9 @@ class Budgets:
                     for key in keys:
                         spending.setdefault(key, _estimate_charge(descriptor, key, spending))
             revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
-            totals = [sum_costs(item, account) for key, item in spendings.items() if key not in revoked_hashes]
+            totals = [
+                sum_costs(item, account) for key, item in spendings.items() if key not in revoked_hashes
+            ]
             return RecordedCosts(
                 summarise_costs(totals, 1 << sample_bits), len(revoked_hashes) << sample_bits
             )

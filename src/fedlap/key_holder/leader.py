@@ -157,7 +157,9 @@ class KeyHolderLeader:
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
         await self._leadership.confirm()
         revoked_subjects = self._revocations.iterate_subjects()
-        costs = await self.store.budgets.summarise_costs(self.store.state, request.account, revoked_subjects)
+        costs = await self.store.budgets.summarise_costs(
+            self.store.state, request.account, revoked_subjects, request.client_ids
+        )
         if (earlier_count := self.store.state.released_enrolled_count) is None:
             return costs
         count = self._get_enrolments().count + self.store.state.issuer_counts.device_count

@@ -88,7 +88,10 @@ async def resolve_version(client: OperatorClient, reference: str) -> tuple[JobSt
 
 
 async def get_cluster_policy(
-    client: OperatorClient, account: str | None, origin_id: str | None = None, eligibility: Eligibility | None = None
+    client: OperatorClient,
+    account: str | None,
+    origin_id: str | None = None,
+    eligibility: Eligibility | None = None,
 ) -> PolicyReply | None:
     try:
         return await client.get_policy(account, origin_id, eligibility)
@@ -131,7 +134,9 @@ async def submit_job_file(
     if origin is not None:
         status, version = await resolve_version(client, origin)
         reference = VersionReference(status.job_id, version)
-        return await client.submit_job(JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id))
+        return await client.submit_job(
+            JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id)
+        )
     require_model(path, model)
     await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
     with open_scratch_directory() as directory:

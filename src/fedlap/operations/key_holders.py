@@ -199,7 +199,9 @@ def write_enrolments(
 CLUSTER_POLICY_SOURCE = "the cluster's key holders"
 
 
-async def find_policy(profile_path: Path, eligibility: Eligibility | None = None) -> tuple[PolicyReply | None, str] | None:
+async def find_policy(
+    profile_path: Path, eligibility: Eligibility | None = None
+) -> tuple[PolicyReply | None, str] | None:
     """Return the policy of the cluster of `profile_path` (None without key holders), and its source."""
     if not profile_path.exists():
         return None

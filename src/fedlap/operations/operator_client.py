@@ -25,7 +25,6 @@ from fedlap.protocol.accountability import (
 )
 from fedlap.protocol.cdn import CDN_COMMAND_PATH, CdnCommand, CdnReply, CdnSettings
 from fedlap.protocol.eligibility import Eligibility
-from fedlap.protocol.fleet_messages import EligibleClients
 from fedlap.protocol.errors import (
     ConflictError,
     FencedError,
@@ -34,6 +33,7 @@ from fedlap.protocol.errors import (
     UnauthenticatedError,
     UnavailableError,
 )
+from fedlap.protocol.fleet_messages import EligibleClients
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit

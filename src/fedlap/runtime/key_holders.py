@@ -170,7 +170,9 @@ class KeyHolderClient:
         request = api.KeyListRequest(tuple(descriptor_digests))
         return (await self._call(api.KEY_LIST_PATH, request, api.KeyList)).keys
 
-    async def get_costs(self, account: str | None, client_ids: Iterable[str] | None = None) -> api.RecordedCosts:
+    async def get_costs(
+        self, account: str | None, client_ids: Iterable[str] | None = None
+    ) -> api.RecordedCosts:
         request = api.CostRequest(account, None if client_ids is None else frozenset(client_ids))
         return await self._call(api.COSTS_PATH, request, api.RecordedCosts)
 

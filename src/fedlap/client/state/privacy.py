@@ -107,7 +107,9 @@ class PrivacyAccount:
         if self._refused_rounds:
             return BudgetReport(0.0)
         total_cost = max(self._max_total_cost - self.ledger.spent_cost, 0.0)
-        return replace(allowance.create_report(), remaining_total_cost=total_cost if total_cost < math.inf else None)
+        return replace(
+            allowance.create_report(), remaining_total_cost=total_cost if total_cost < math.inf else None
+        )
 
     def _get_allowance(self) -> Allowance | None:
         if self._charges is None:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.disk_space import DiskSpace
-from fedlap.coordinator.api.planning_inputs import fetch_policy
+from fedlap.coordinator.api.planning_inputs import explain_lost_budget, fetch_eligible_clients, fetch_policy
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.api.submission import Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
@@ -40,6 +40,7 @@ from fedlap.transport.streams import read_limited
 
 _JOB_ROLES = ("submitter", "operator")
 _AUDIT_PAGE_LENGTH = 1000
+_MAX_QUERY_SIZE_BYTES = 2**21
 
 
 class OperatorApi:
@@ -60,6 +61,8 @@ class OperatorApi:
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
             web.get(api.OPERATOR_BLOB_PATH, self._send_blob, roles=USER_ROLES),
             web.get(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
+            web.post(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
+            web.post(api.ELIGIBLE_CLIENTS_PATH, self._count_eligible_clients, roles=USER_ROLES),
             web.get(api.COMMANDS_PATH, self._count_commands, roles=USER_ROLES),
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
@@ -104,8 +107,15 @@ class OperatorApi:
             raise
 
     async def _get_policy(self, request: web.Request) -> web.Response:
-        account, origin_id = request.query.get("account"), request.query.get("origin")
-        return create_response(await fetch_policy(self._require_leader(), account, origin_id))
+        query = api.PolicyQuery({}, request.query.get("account"), request.query.get("origin"))
+        if request.method == "POST":
+            query = await read_message(request, api.PolicyQuery, _MAX_QUERY_SIZE_BYTES)
+        leader = self._require_leader()
+        return create_response(await fetch_policy(leader, query.account, query.origin, query.eligibility))
+
+    async def _count_eligible_clients(self, request: web.Request) -> web.Response:
+        query = await read_message(request, api.EligibilityQuery, _MAX_QUERY_SIZE_BYTES)
+        return create_response(await fetch_eligible_clients(self._require_leader(), query.eligibility))
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
@@ -123,9 +133,12 @@ class OperatorApi:
         job_id, action = request.match_info["job_id"], request.match_info["action"]
         leader = await self._confirm_leader()
         actor = _get_actor(request)
+        refusal = await explain_lost_budget(leader, job_id) if action == "resume" else None
 
         def apply_action(state: ServiceState) -> ServiceState:
             job = _get_controlled_job(state, job_id, actor)
+            if refusal and job.phase == "paused":
+                raise ConflictError(refusal)
             return state.replace_job(control_job(job, action, controller=actor.subject))
 
         await apply_command(leader.store, apply_action, actor, request.query, request.path)

@@ -32,7 +32,11 @@ async def fetch_eligible_clients(leader: Leader, eligibility: Mapping[str, Condi
 
 
 async def fetch_policy(
-    leader: Leader, account: str | None, origin_id: str | None, eligibility: Mapping[str, Condition] | None = None, resumed_id: str | None = None
+    leader: Leader,
+    account: str | None,
+    origin_id: str | None,
+    eligibility: Mapping[str, Condition] | None = None,
+    resumed_id: str | None = None,
 ) -> PolicyReply:
     """Return the key holders' reply with the costs and the clients that limit a new job in `account`.
 
@@ -46,14 +50,19 @@ async def fetch_policy(
     reserving_jobs = await leader.blobs.load_descriptors(
         job
         for job in state.jobs
-        if not job.has_ended and resumed_id not in job.awaited_job_ids and (job.job_id == origin_id or not leader.needs_operator(job))
+        if not job.has_ended
+        and resumed_id not in job.awaited_job_ids
+        and (job.job_id == origin_id or not leader.needs_operator(job))
     )
     sample.discard_expired_clients(get_time())
     client_ids, scale = None, 1.0
     if eligibility and sample.present.values:
         client_ids = sample.list_eligible_ids(eligibility)
         clients = count_eligible_clients(sample, eligibility, reply.enrolled_count)
-        reply, scale = replace(reply, enrolled_count=clients.min_count), clients.min_count / max(clients.count, 1)
+        reply, scale = (
+            replace(reply, enrolled_count=clients.min_count),
+            clients.min_count / max(clients.count, 1),
+        )
 
     def compute_overlap(job: JobDescriptor) -> float:
         other_ids = sample.list_eligible_ids(job.spec.eligibility) if client_ids else set()
@@ -65,7 +74,9 @@ async def fetch_policy(
         nonlocal recorded
         recorded, total_epsilon = await key_holders.get_costs(account, client_ids), reply.policy.total_epsilon
         if client_ids is not None:
-            recorded = replace(recorded, quantiles=scale_ranks(recorded.quantiles, scale * sample.present.weight))
+            recorded = replace(
+                recorded, quantiles=scale_ranks(recorded.quantiles, scale * sample.present.weight)
+            )
         reported = summarise_reports(sample, account, total_epsilon, client_ids)
         paid = [recorded.quantiles, *(scale_ranks(item, scale) for item in reported)]
         quantiles = await asyncio.to_thread(predict_costs, paid, usages, account, total_epsilon)
@@ -89,7 +100,11 @@ async def explain_lost_budget(leader: Leader, job_id: str) -> str | None:
     if (job := state.find_job(job_id)) is None or job.phase != "paused":
         return None
     active_time = job.active_unix_seconds or job.submitted_unix_seconds
-    later_ids = [item.job_id for item in state.jobs if item.submitted_unix_seconds > active_time and job_id not in (item.job_id, *item.awaited_job_ids)]
+    later_ids = [
+        item.job_id
+        for item in state.jobs
+        if item.submitted_unix_seconds > active_time and job_id not in (item.job_id, *item.awaited_job_ids)
+    ]
     for _, descriptor in await leader.blobs.load_descriptors([job] if later_ids else []):
         if (guarantee := descriptor.guarantee) is None:
             return None
@@ -97,7 +112,8 @@ async def explain_lost_budget(leader: Leader, job_id: str) -> str | None:
         reply = await fetch_policy(leader, guarantee.account, None, job.spec.eligibility, job_id)
         if not can_finish_job(descriptor, job.spec.rounds - job.latest_version - len(job.cohorts), reply):
             return (
-                f"cannot resume job {job_id}: later jobs ({', '.join(later_ids[-3:])}) have spent or reserved the "
-                f"privacy budget that it needs; cancel those, or cancel it and submit a shorter job --from {job_id}"
+                f"cannot resume job {job_id}: later jobs, such as {later_ids[-1]}, have spent or reserved "
+                "the privacy budget that it needs; cancel those, or cancel it and submit a shorter job "
+                f"--from {job_id}"
             )
     return None

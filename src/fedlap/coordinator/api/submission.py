@@ -146,7 +146,9 @@ class Submission:
         account = descriptor.job_id if key is None else _derive_account(self._store, key)
         account = origin.guarantee.account if origin and origin.guarantee else account
         if self._leader.key_holders.is_configured:
-            policy = await fetch_policy(self._leader, account, origin.job_id if origin else None, descriptor.spec.eligibility)
+            policy = await fetch_policy(
+                self._leader, account, origin.job_id if origin else None, descriptor.spec.eligibility
+            )
         entry_digests = policy.costs.origin_entry_digests if policy else None
         job = await asyncio.to_thread(plan_job, descriptor, policy, origin)
         if job.guarantee is not None:

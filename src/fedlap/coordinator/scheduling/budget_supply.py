@@ -45,7 +45,9 @@ class BudgetSupply:
             self._failed_count += measured.weight * client.is_unable
         self._arrival_counts: Counter[int] = Counter()
         """The clients that have checked in during the job, by its latest version at their first time."""
-        eligible_ids = self._fleet.list_eligible_ids(self._job.spec.eligibility) if self._job.guarantee else set()
+        eligible_ids = (
+            self._fleet.list_eligible_ids(self._job.spec.eligibility) if self._job.guarantee else set()
+        )
         for client_id in eligible_ids:
             if (version := present.values[client_id].first_versions.get(self._job.job_id)) is not None:
                 self._arrival_counts[version] += present.weight
