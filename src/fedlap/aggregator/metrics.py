@@ -15,6 +15,9 @@ class AggregatorMetrics:
         self.upload_refusals = create_counter("upload_refusals", "Refused uploads by reason.", "reason")
         self.upload_bytes = create_counter("upload_bytes", "Payload bytes spooled.")
         self.downloads = create_counter("downloads", "Download requests by kind.", "kind")
+        self.worker_check_ins = create_counter(
+            "worker_check_ins", "Connections given to check-in workers, by status.", "status"
+        )
         self.seals = create_counter("seals", "Freeze requests accepted.")
         for name, description, get_value in (
             ("spool_bytes", "Bytes reserved by uploads.", lambda: state.spool.reserved_bytes),

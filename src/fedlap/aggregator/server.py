@@ -18,6 +18,7 @@ from fedlap.aggregator.download.service import DownloadService
 from fedlap.aggregator.exchange import ExchangeService
 from fedlap.aggregator.key_holder_probe import KeyHolderProbe
 from fedlap.aggregator.metrics import AggregatorMetrics
+from fedlap.aggregator.offload.pool import WorkerPool
 from fedlap.aggregator.seal.service import SealService
 from fedlap.aggregator.shutdown import drain_on_request
 from fedlap.aggregator.state import AggregatorState
@@ -62,6 +63,7 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         downloads = DownloadService(state, cache, RevisionBuilder(cache, coordinators), metrics)
         sample_file = await asyncio.to_thread(SampleFile, node.config.data_directory)
         check_ins = CheckInService(state, sample_file.sample)
+        workers = WorkerPool(node, check_ins, metrics)
         disk_probe = DiskProbe(node.config.data_directory)
         key_holder_probe = KeyHolderProbe(node.key_holders)
         exchanges = ExchangeService(state, check_ins, coordinators, disk_probe, key_holder_probe)
@@ -87,12 +89,13 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         address = AggregatorAddress(
             node.config.node_id, node.config.url, state.incarnation, site=node.config.site
         )
-        async with serve_routes(node, routes, lambda: state.view is not None):
+        async with serve_routes(node, routes, lambda: state.view is not None, workers.divert_socket):
             await run_until_first_exit(
                 exchanges.wait_for_other_lineage(),
                 drain_on_request(stop_requested, state, check_ins, coordinators),
                 coordinators.register_continuously(address),
                 state.watch_tasks(),
+                workers.run(),
                 disk_probe.run(),
                 sample_file.save_continuously(),
                 key_holder_probe.run(),

@@ -219,13 +219,15 @@ class Executor:
         timeout = aiohttp.ClientTimeout(
             connect=timeout_seconds - request.wait_seconds, sock_read=timeout_seconds
         )
+        is_idle = not request.is_invited and (request.is_available or request.is_job_declined)
         async with self._http.request(
             "POST",
             operation.url + CHECK_IN_PATH,
             data=encode_message(request),
-            headers=JSON_HEADERS,
+            headers=JSON_HEADERS | ({"Connection": "close"} if is_idle else {}),
             timeout=timeout,
             auto_decompress=True,
+            **({"ssl": self._http.get_idle_context()} if is_idle else {}),
         ) as response:
             reply = await read_reply(response, CheckInReply, _MAX_REPLY_BYTES)
         self._report_event(CheckInAnswered(operation.url, reply))

@@ -28,6 +28,10 @@ MAX_TRANSFER_CONNECTIONS = 8
 MAX_UNQUEUED_UPLOAD_BYTES = 2**20
 """A larger upload starts with a GET, which a busy aggregator holds until it admits the upload."""
 
+IDLE_CHECK_IN_ALPN = "fedlap-idle"
+"""Offered beside http/1.1 by a connection that carries only an uninvited client's check-in."""
+MAX_CHECK_IN_SIZE_BYTES = 2**14
+
 MAX_WAIT_SECONDS = 25.0
 """Longest hold of a check-in, below the idle timeout of common proxies."""
 MAX_MANIFESTS_PER_REPLY = 128

@@ -16,6 +16,7 @@ from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY, PUBLIC, protect_route
 from fedlap.transport.server import create_server_context, serve_https
 from fedlap.transport.server_identity import create_identity_route
+from fedlap.transport.tls.listener import SocketFilter
 
 _HEALTH_METRIC_PREFIXES = (
     "process_",
@@ -34,20 +35,27 @@ logger = logging.getLogger(__name__)
 
 @contextlib.asynccontextmanager
 async def serve_routes(
-    node: NodeContext, routes: Iterable[web.RouteDef], is_ready: Callable[[], bool]
+    node: NodeContext,
+    routes: Iterable[web.RouteDef],
+    is_ready: Callable[[], bool],
+    divert_socket: SocketFilter | None = None,
 ) -> AsyncIterator[None]:
     """Serve `routes`, each to the roles that `protect_route` describes."""
     config, monitoring_routes = (
         node.config,
         create_monitoring_routes(node.config.node_id, node.metrics, is_ready),
     )
-    async with serve_port(node, config.port, (*routes, *monitoring_routes), node.metrics):
+    async with serve_port(node, config.port, (*routes, *monitoring_routes), node.metrics, divert_socket):
         logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
         yield
 
 
 def serve_port(
-    node: NodeContext, port: int, routes: Iterable[web.RouteDef], metrics: CollectorRegistry
+    node: NodeContext,
+    port: int,
+    routes: Iterable[web.RouteDef],
+    metrics: CollectorRegistry,
+    divert_socket: SocketFilter | None = None,
 ) -> contextlib.AbstractAsyncContextManager[None]:
     """Serve `routes` and the machine's identity, without the monitoring routes."""
     config = node.config
@@ -59,6 +67,7 @@ def serve_port(
         create_server_context(config.certificate_path, config.key_path),
         config.thread_count,
         metrics,
+        divert_socket,
     )
 
 
@@ -71,7 +80,10 @@ class _HealthCollector(Collector):
 
 
 def create_monitoring_routes(
-    node_id: str, metrics: CollectorRegistry, is_ready: Callable[[], bool]
+    node_id: str,
+    metrics: CollectorRegistry,
+    is_ready: Callable[[], bool],
+    divert_socket: SocketFilter | None = None,
 ) -> list[web.RouteDef]:
     readiness = Gauge("fedlap_ready", "1 while /readyz succeeds.", registry=metrics)
     readiness.set_function(is_ready)

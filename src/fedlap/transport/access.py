@@ -38,7 +38,10 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         if roles is not PUBLIC:
-            request[IDENTITY_KEY] = identity = _authorise_request(request, verifier, roles)
+            request[IDENTITY_KEY] = identity = verify_bearer_token(
+                request.headers.get("Authorization", ""), verifier
+            )
+            require_role(identity, roles)
             is_node = identity.role in NODE_ROLES
             get_connection(request).mark_authenticated(None if is_node else identity.subject)
             if not is_node:
@@ -56,13 +59,15 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
     return web.RouteDef(route.method, route.path, handle_request, options)
 
 
-def _authorise_request(request: web.Request, verifier: TokenVerifier, roles: Collection[Role]) -> Identity:
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+def verify_bearer_token(authorization: str, verifier: TokenVerifier) -> Identity:
+    scheme, _, token = authorization.partition(" ")
     if scheme.lower() != "bearer":
         raise UnauthenticatedError("the request has no Authorization header with a bearer token")
-    identity = verifier.verify_token(token)
+    return verifier.verify_token(token)
+
+
+def require_role(identity: Identity, roles: Collection[Role]) -> None:
     if identity.role not in roles:
         raise ForbiddenError(
             f"this endpoint needs role {' or '.join(roles)}; the token has role {identity.role}"
         )
-    return identity

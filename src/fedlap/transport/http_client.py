@@ -12,6 +12,7 @@ import aiohttp
 import yarl
 
 from fedlap.protocol import errors
+from fedlap.protocol.device_messages import IDLE_CHECK_IN_ALPN
 from fedlap.protocol.encoding import MessageT, decode_message, encode_message
 from fedlap.protocol.errors import ErrorReply, FedlapError, InvalidInputError, UnavailableError
 from fedlap.storage.blobs import BlobStore, BlobWriter
@@ -36,11 +37,20 @@ _ERROR_TYPES = (
     errors.ConflictError,
     errors.FencedError,
 )
+_idle_contexts: dict[ssl.SSLContext, ssl.SSLContext] = {}
+"""The twin of each result of create_client_context that offers IDLE_CHECK_IN_ALPN."""
 
 
 @functools.cache
 def create_client_context(ca_pem: str) -> ssl.SSLContext:
     """Return a shared TLS context that trusts the authorities in `ca_pem`, or else the system's."""
+    context = _create_context(ca_pem)
+    _idle_contexts[context] = _create_context(ca_pem)
+    _idle_contexts[context].set_alpn_protocols(["http/1.1", IDLE_CHECK_IN_ALPN])
+    return context
+
+
+def _create_context(ca_pem: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     if not ca_pem:
         context.load_default_certs()
@@ -145,6 +155,10 @@ class HttpClient:
                 auto_decompress=False,
             )
         return self._session
+
+    def get_idle_context(self) -> ssl.SSLContext:
+        """Return the `ssl` option of an uninvited client's check-in, which a server may serve last."""
+        return _idle_contexts.get(self._ssl_context, self._ssl_context)
 
     def create_anonymous_options(self) -> dict[str, Any]:
         """Return the options of a `request` that sends no token, and also trusts the system's authorities."""

@@ -26,7 +26,7 @@ from fedlap.transport.header_limit import HeaderLimitingHandler
 from fedlap.transport.middleware import create_middleware
 from fedlap.transport.request_pacer import RequestPacer
 from fedlap.transport.streams import read_limited
-from fedlap.transport.tls.listener import listen_tls
+from fedlap.transport.tls.listener import SocketFilter, listen_tls
 
 IDLE_TIMEOUT_SECONDS = 620.0
 """A connection without a complete request header for this long is closed.
@@ -48,6 +48,7 @@ async def serve_https(
     context: ssl.SSLContext,
     thread_count: int,
     metrics: CollectorRegistry,
+    divert_socket: SocketFilter | None = None,
 ) -> AsyncIterator[None]:
     application = web.Application(middlewares=[create_middleware(metrics)])
     application[PACER_KEY] = RequestPacer()
@@ -69,7 +70,7 @@ async def serve_https(
     connections.set_function(lambda: len(server.connections))
     logging.getLogger("aiohttp.server").addFilter(_is_server_failure)
     try:
-        async with listen_tls(protocol_factory, *address, context, thread_count):
+        async with listen_tls(protocol_factory, *address, context, thread_count, divert_socket):
             yield
     finally:
         await runner.cleanup()

@@ -19,6 +19,7 @@ from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.protocol.announcements import Announcement, ClientReport
 from fedlap.protocol.device_messages import (
     CHECK_IN_PATH,
+    MAX_CHECK_IN_SIZE_BYTES,
     CheckIn,
     CheckInReply,
     Ticket,
@@ -28,10 +29,10 @@ from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.signed_urls import create_cdn_access
+from fedlap.security.tokens import Identity
 from fedlap.transport.access import PACER_KEY
 from fedlap.transport.server import create_response, get_identity, read_body
 
-_MAX_CHECK_IN_SIZE_BYTES = 16384
 _DECISION_TIMEOUT_SECONDS = 0.75
 # Without an exchange for this many stall timeouts, this aggregator may be the one that is cut off.
 _LEADER_TIMEOUT_STALL_TIMEOUTS = 2
@@ -47,7 +48,7 @@ class CheckInService:
     def __init__(self, state: AggregatorState, fleet_sample: FleetSample) -> None:
         self._state = state
         self.fleet_sample = fleet_sample
-        self._admission = RequestAdmission(state.load)
+        self.admission = RequestAdmission(state.load)
         self.invitations = Invitations()
         self._idle_clients = IdleClients()
         self._final_installs = FinalInstalls()
@@ -101,6 +102,18 @@ class CheckInService:
         if not self._has_round_closed(ticket):
             raise UnavailableError(f"round {ticket.round} is not open here yet", _RETRY_AFTER_SECONDS)
         return ticket
+
+    async def answer_request(
+        self, identity: Identity, body: bytes, authorised_unix_seconds: float
+    ) -> CheckInReply:
+        if refusal := self.format_gate.find_refusal(identity.subject, body):
+            return refusal
+        request = decode_message(body, CheckIn)
+        reply = await self.answer_check_in(identity.subject, identity.token_id, request)
+        if reply.job is not None and (view := self._state.view) and view.cdn:
+            reply = replace(reply, cdn=create_cdn_access(view.cdn, authorised_unix_seconds))
+        job_ids = filter(None, (request.job_id, *request.other_job_rounds))
+        return replace(reply, open_job_ids=tuple(filter(self._state.is_job_open, job_ids)))
 
     async def answer_check_in(self, client_id: str, token_id: str, request: CheckIn) -> CheckInReply:
         await self._exchanged.wait_until(lambda: self.invitations.announcement, _DECISION_TIMEOUT_SECONDS)
@@ -260,15 +273,9 @@ class CheckInService:
 
     async def _handle_check_in(self, request: web.Request) -> web.Response:
         identity, authorised_unix_seconds = get_identity(request), time.time()
-        with self._admission.admit_request(client_id := identity.subject):
-            body = await read_body(request, _MAX_CHECK_IN_SIZE_BYTES)
-            if (reply := self.format_gate.find_refusal(client_id, body)) is None:
-                check_in = decode_message(body, CheckIn)
-                reply = await self.answer_check_in(client_id, identity.token_id, check_in)
-                job_ids = filter(None, (check_in.job_id, *check_in.other_job_rounds))
-                reply = replace(reply, open_job_ids=tuple(filter(self._state.is_job_open, job_ids)))
-        if reply.job is not None and (view := self._state.view) and view.cdn:
-            reply = replace(reply, cdn=create_cdn_access(view.cdn, authorised_unix_seconds))
+        with self.admission.admit_request(client_id := identity.subject):
+            body = await read_body(request, MAX_CHECK_IN_SIZE_BYTES)
+            reply = await self.answer_request(identity, body, authorised_unix_seconds)
         response = create_response(reply)
         request.app[PACER_KEY].charge_reply(client_id, response.content_length or 0)
         if reply.job is not None and len(reply.job.manifests) > 2:

@@ -27,6 +27,9 @@ _ACCEPT_RETRY_SECONDS = 0.5
 # Each TLS record passes through the interpreter lock, so more threads only contend for it.
 _MAX_WORKER_COUNT = 4
 
+SocketFilter = Callable[[socket.socket], bool]
+"""Gets each accepted socket, usually once its first bytes have arrived. Returns True if it takes it over."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -34,7 +37,11 @@ class TlsListener:
     """Polls all connections through epoll descriptors that the event loop watches."""
 
     def __init__(
-        self, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext, thread_count: int
+        self,
+        create_protocol: Callable[[], asyncio.Protocol],
+        context: ssl.SSLContext,
+        thread_count: int,
+        divert_socket: SocketFilter | None = None,
     ) -> None:
         self.create_protocol = create_protocol
         self.connections: dict[int, TlsConnection] = {}
@@ -49,6 +56,7 @@ class TlsListener:
         self.inline_receivers = TransferWorkers(0, select.EPOLLIN)
         self.inline_senders = TransferWorkers(0, select.EPOLLOUT)
         self._context = context
+        self._divert_socket = divert_socket
         self._max_connection_count = _get_max_connection_count()
         self._sockets: list[socket.socket] = []
         self._waiting: deque[tuple[socket.socket, Any]] = deque()
@@ -78,7 +86,16 @@ class TlsListener:
             # Accepted sockets inherit it. It drops a peer that leaves a reply unread or unacknowledged.
             stall_milliseconds = int(1000 * transfers.STALL_TIMEOUT_SECONDS)
             listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, stall_milliseconds)
+            if self._divert_socket is not None:
+                listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
             self._resume_accepting(listening_socket)
+
+    def adopt_socket(self, plain_socket: socket.socket) -> None:
+        """Serve a connection that another process has accepted."""
+        if self._free_connection_slot():
+            self._queue_socket(plain_socket, None)
+        else:
+            plain_socket.close()
 
     async def aclose(self) -> None:
         while self._sockets:
@@ -114,20 +131,30 @@ class TlsListener:
 
     def _accept_connections(self, listening_socket: socket.socket) -> None:
         for _ in range(_ACCEPTS_PER_CALLBACK):
-            if len(self.connections) + len(self._waiting) >= self._max_connection_count:
-                if self.evictable_connections:
-                    next(iter(self.evictable_connections.values())).abort()
-                elif self._waiting:
-                    self._waiting.popleft()[0].close()
-                else:
-                    return self._pause_accepting(listening_socket, "the connection limit is reached")
+            if not self._free_connection_slot():
+                return self._pause_accepting(listening_socket, "the connection limit is reached")
             try:
-                self._waiting.append(listening_socket.accept())
+                plain_socket, peer_address = listening_socket.accept()
             except (BlockingIOError, ConnectionError):
                 return
             except OSError as error:
                 return self._pause_accepting(listening_socket, str(error))
-            self._handshake_starter = self._handshake_starter or self._loop.call_soon(self._start_handshakes)
+            if self._divert_socket is None or not self._divert_socket(plain_socket):
+                self._queue_socket(plain_socket, peer_address)
+
+    def _free_connection_slot(self) -> bool:
+        if len(self.connections) + len(self._waiting) >= self._max_connection_count:
+            if self.evictable_connections:
+                next(iter(self.evictable_connections.values())).abort()
+            elif self._waiting:
+                self._waiting.popleft()[0].close()
+            else:
+                return False
+        return True
+
+    def _queue_socket(self, plain_socket: socket.socket, peer_address: Any) -> None:
+        self._waiting.append((plain_socket, peer_address))
+        self._handshake_starter = self._handshake_starter or self._loop.call_soon(self._start_handshakes)
 
     def _start_handshakes(self) -> None:
         """Serve the newest connections first, and none whose peer has given up.
@@ -171,7 +198,10 @@ async def listen_tls(
     port: int,
     context: ssl.SSLContext,
     thread_count: int,
+    divert_socket: SocketFilter | None = None,
 ) -> AsyncIterator[None]:
-    async with contextlib.aclosing(TlsListener(create_protocol, context, thread_count)) as listener:
+    async with contextlib.aclosing(
+        TlsListener(create_protocol, context, thread_count, divert_socket)
+    ) as listener:
         await listener.bind_addresses(host, port)
         yield
