@@ -50,6 +50,13 @@ So a crash near a round's end now delays it about twice as long, and the job sti
 One pair of runs had default updates, 150 clients a round, T = 12 s, 6% dropouts and two aggregators. Three crashes left 28, 21 and 21 updates uncounted before, and 12, 7 and 13 after; about 2 a round are late without a fault.
 Their delays went from 0.24, 0.24 and 0.26 periods to 0.46, 0 and 0.45. Most of the remaining clients made no further request for their update, as those do that have dropped out.
 
+## A leader is lost with its site
+
+In a full run of `three_sites.toml`, three rounds counted 126 of 206, 160 of 229 and 105 of 210 received updates. Each had a change of leader just before its seal.
+Only the former leader knew what the lost aggregators held, so the new one saw no loss and sealed at once. In the third round nothing was lost at all: a restarted leader sealed
+after two of four aggregators had answered. An aggregator that has never answered a leader now counts as having lost any undelivered update of the rounds that this leader inherited.
+The cost is that, while an aggregator is dead and not drained, a failover also waits for members that are merely late.
+
 ## An independent test
 
 A model tester who wrote none of this tried it on real processes, once each. One of three clients withheld its update, so the round could not be committed.

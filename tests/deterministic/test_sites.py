@@ -132,6 +132,22 @@ def test_the_loss_of_the_leader_s_site_costs_less_than_a_round(fault, coordinato
     assert run_simulation(run_schedule, settings=settings).checker.violations == []
 
 
+@pytest.mark.parametrize("fault", [faults.kill, cut_from_other_sites])
+def test_a_new_leader_awaits_the_updates_that_were_lost_with_the_former_one_s_site(fault):
+    async def run_schedule(cluster):
+        await cluster.start()
+        leader, resumed = await cluster.wait_for_step("seal.started", 3)
+        async with contextlib.AsyncExitStack() as stack:
+            for host in cluster.list_hosts(("coordinator", "aggregator", "key-holder")):
+                if cluster.network.get_site(host.name) == cluster.network.get_site(leader.name):
+                    await stack.enter_async_context(fault(cluster, host))
+            resumed.set()
+            await cluster.wait_for_version(3)
+        assert len(cluster.checker.get_contributors(3)["contributions"]) == SETTINGS.client_count
+
+    assert run_simulation(run_schedule, settings=SETTINGS).checker.violations == []
+
+
 def test_every_holder_is_added_exactly_once_and_unlabelled_ones_directly():
     sites = {"a1": "a", "a2": "a", "b1": "b", "b2": "b", "b3": "b", "x": "", "y": ""}
     assert choose_children("a1", sites, 4) == {"a2": (), "b2": ("b1", "b3"), "x": (), "y": ()}

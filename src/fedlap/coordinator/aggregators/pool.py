@@ -86,6 +86,11 @@ class AggregatorPool:
         self._job_loss_counts: Counter[str] = Counter()
         self._loss_times = dict.fromkeys(store.state.aggregator_urls, time.monotonic())
         """Since when each known aggregator has not been connected to this leader."""
+        self._unheard_ids = set(store.state.aggregator_urls).difference(store.state.draining_node_ids)
+        """What they held of the rounds that were open at the takeover is unknown."""
+        self._inherited_rounds = {
+            job.job_id: job.latest_version + len(job.cohorts) for job in store.state.jobs
+        }
         self.outdated_clients = OutdatedClients()
         self.latencies = ExchangeLatencies()
         self.answered_at = time.monotonic()
@@ -207,6 +212,7 @@ class AggregatorPool:
             sum(entry.active_upload_count for _, entry in entries),
             max((entry.selection_size for _, entry in entries), default=0),
             self._loss_count + self._job_loss_counts[job_id],
+            bool(self._unheard_ids) and round_number <= self._inherited_rounds.get(job_id, 0),
         )
 
     def sample_load(self, job_id: str, load: AggregatorLoad, now: float) -> None:
@@ -233,6 +239,7 @@ class AggregatorPool:
         if (item := self.connected.get(node_id)) is None:
             logger.info("aggregator %s answers", node_id)
             self._loss_times.pop(node_id, None)
+            self._unheard_ids.discard(node_id)
             address = replace(address, incarnation=status.incarnation)
             item = self.connected[node_id] = LiveAggregator(
                 address, status, self.answered_at, self.answered_at

@@ -79,6 +79,8 @@ class ProgressReported:
     """Updates in the latest selection of any leader."""
     loss_count: int = 0
     """How often this leader has lost an aggregator that held uploads, complete or not."""
+    has_unknown_losses: bool = False
+    """An aggregator that may have held its updates under a former leader has never answered this one."""
 
 
 @dataclass(frozen=True)
@@ -242,6 +244,8 @@ class RoundMachine:
                 self._resends.record_losses(
                     self.progress.delivered_ids - delivered_ids, event.loss_count, now
                 )
+                if event.has_unknown_losses and not self.progress.has_unknown_losses:
+                    self._resends.record_losses(set(self.client_ids) - delivered_ids, event.loss_count, now)
                 if not delivered_ids <= self.progress.delivered_ids:
                     self._last_delivery_at = now
                 if not self.progress.delivered_ids <= delivered_ids:
@@ -388,7 +392,9 @@ class RoundMachine:
 
     def _awaits_resends(self, plan: PeriodPlan, due_at: float, now: float) -> bool:
         """Repeated losses delay a round by at most two periods."""
-        missing_ids = (self._clients.active_ids & set(self.client_ids)) - self.progress.delivered_ids
+        missing_ids = set(self.client_ids) - self.progress.delivered_ids
+        if not self.progress.has_unknown_losses:  # The check-ins of those clients are lost too.
+            missing_ids &= self._clients.active_ids
         seconds = plan.margin_seconds + compute_stall_timeout(plan.period_seconds)
         if self.progress.active_upload_count:
             upload_seconds = min(
