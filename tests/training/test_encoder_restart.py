@@ -12,21 +12,21 @@ from tests.training.test_crafted_templates import load_private_trainer, write_qu
 
 
 def kill_encoder(trainer):
-    encoder = trainer.dataset._encoder
+    encoder = trainer._encoder._jinja_encoder
     encoder._process.kill()
     encoder._process.wait()
     return encoder
 
 
 def kill_encoder_during_request(trainer, request_index):
-    send_request, indexes = trainer.dataset._encoder._send_request, itertools.count()
+    send_request, indexes = trainer._encoder._jinja_encoder._send_request, itertools.count()
 
     def kill_and_send_request(request):
         if next(indexes) == request_index:
             kill_encoder(trainer)
         return send_request(request)
 
-    trainer.dataset._encoder._send_request = kill_and_send_request
+    trainer._encoder._jinja_encoder._send_request = kill_and_send_request
 
 
 def count_examples(trainer):
@@ -77,7 +77,7 @@ async def test_restart_is_suspended_at_the_timeout_of_its_step(tmp_path):
 @pytest.mark.parametrize("request_index", range(3))
 def test_round_trains_all_chats_although_one_gets_the_process_killed(tmp_path, request_index):
     _, trainer = load_private_trainer(tmp_path, "", "a", "b", "d")
-    process = trainer.dataset._encoder._process
+    process = trainer._encoder._jinja_encoder._process
     kill_encoder_during_request(trainer, request_index)
 
     assert count_examples(trainer) == 3 and process.poll() is not None
@@ -85,7 +85,7 @@ def test_round_trains_all_chats_although_one_gets_the_process_killed(tmp_path, r
 
 def test_longest_step_covers_the_start_of_the_process_which_loads_no_pytorch(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
-    process = psutil.Process(trainer.dataset._encoder._process.pid)
+    process = psutil.Process(trainer._encoder._jinja_encoder._process.pid)
 
     times = trainer.measure_steps()
     assert 5 * times.step_seconds + times.longest_step_seconds > process.cpu_times().user

@@ -163,7 +163,6 @@ def test_reasoning_is_trained_although_the_template_removes_it_from_history(fami
             {"messages": [*create_messages("a"), {"role": "assistant", "content": "b", "reasoning": "why"}]},
             "`reasoning_content`",
         ),
-        ({"messages": create_messages("a", "b<end>c")}, "contains the stop token"),
     ],
 )
 def test_a_field_that_the_template_cannot_express_is_refused_by_name(record, cause):
@@ -273,6 +272,15 @@ def test_a_tools_schema_is_in_the_prompt_or_its_reply_is_refused(schema_name):
     assert json.dumps(SCHEMA) in context
     assert list_replies(encoder, **record) == []
     assert "drops `tools`" in encoder.skipped_replies.list_causes()[0]
+
+
+def test_a_reply_with_a_stop_token_that_is_not_special_is_refused():
+    tokenizer = create_tokenizer()
+    tokenizer.add_tokens(["<end>"])
+    encoder = ChatEncoder(ChatTemplate(tokenizer, tokenizer.encode("<end>")), 4096)
+
+    assert list_replies(encoder, messages=create_messages("a", "b<end>c")) == []
+    assert "contains the stop token" in encoder.skipped_replies.list_causes()[0]
 
 
 def test_a_reply_that_uses_a_name_which_the_template_drops_is_refused():

@@ -25,7 +25,9 @@ def job(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     chat = {"messages": create_messages(f"code={SECRET} please", "ok")}
     (tmp_path / "chats.jsonl").write_text(json.dumps(chat, separators=(",", ":")) + "\n")
-    return ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    (job.asset_directory / "fedlap_template.json").unlink()  # Transformers then loads the tokenizer.
+    return job
 
 
 def get_load_error(job, chat_path="chats.jsonl"):

@@ -1,4 +1,4 @@
-"""PyTorch and Transformers trainer and chat data. The only package that imports torch."""
+"""The shipped trainer, its chat data and its back ends. The only package that imports torch."""
 
 import os
 
@@ -8,3 +8,5 @@ os.environ.setdefault("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "64")
 os.environ.setdefault("LRU_CACHE_CAPACITY", "64")
 # Large tensors get huge pages, which saves most page faults.
 os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")
+# The tokenizers library would start a thread per core for batches of one text.
+os.environ.setdefault("TOKENIZERS_PARALLELISM", "false")

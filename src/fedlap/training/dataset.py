@@ -9,8 +9,8 @@ import numpy as np
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.chats.held_out import list_held_out_replies
 from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
+from fedlap.training.encoding.client_encoder import ClientEncoder
 from fedlap.training.encoding.examples import Example
-from fedlap.training.encoding.isolated_encoder import IsolatedEncoder
 
 # At most 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
 _MAX_CACHED_TOKENS = 2**20
@@ -25,7 +25,7 @@ _SEGMENT_DTYPE = np.dtype(
 class ClientDataset:
     """Draws the least used examples first, and no example twice in a round."""
 
-    def __init__(self, chat_file: ChatFile, encoder: ChatEncoder | IsolatedEncoder) -> None:
+    def __init__(self, chat_file: ChatFile, encoder: ClientEncoder | ChatEncoder) -> None:
         self._chat_file, self._encoder = chat_file, encoder
         self._index = chat_file.index[:0]
         self._segments = np.empty(0, _SEGMENT_DTYPE)

@@ -1,6 +1,7 @@
 """Proof that the shipped trainer trains a checkpoint whole: it loads it as a client does, and runs a step."""
 
 import json
+import logging
 import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -16,7 +17,9 @@ from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.storage.scratch import open_scratch_directory
 from fedlap.training.chats.formats import Chat
 from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.encoding.compiled_template import TABLE_FILE_NAME
 from fedlap.training.encoding.examples import Example
+from fedlap.training.encoding.template_compiler import compile_template
 from fedlap.training.encoding.tokenizer import require_same_tokens
 from fedlap.training.pytorch.causal_model import (
     limit_max_length,
@@ -41,6 +44,9 @@ _BFLOAT16_TRIAL_LENGTH = 128
 _TRIAL_CHAT = Chat(
     1, None, [{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "Hi"}], [1]
 )
+_MAX_CONTEXT_LENGTH = 2**31
+
+logger = logging.getLogger(__name__)
 
 
 def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) -> Inspection:
@@ -72,6 +78,7 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         except Exception as error:  # A model can fail in any way.
             raise InvalidInputError(f"a trial training step failed: {describe_error(error)}") from error
         settings = read_generation_settings(directory)
+        assets = {**assets, **_compile_template_asset(model, encoder, directory)}
     # Without the end-of-turn token that training teaches, generation from an export would never stop.
     eos_token_ids = list_eos_token_ids(settings)
     if new_ids := [token_id for token_id in encoder.template.stop_token_ids if token_id not in eos_token_ids]:
@@ -79,6 +86,20 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         settings.pop("_from_model_config", None)
         assets = {**assets, GENERATION_CONFIG_FILE_NAME: f"{json.dumps(settings, indent=2)}\n".encode()}
     return Inspection(frozenset(name for layer in layers.values() for name in layer), assets, *sensitivity)
+
+
+def _compile_template_asset(model: StoredModel, encoder: ChatEncoder, directory: Path) -> dict[str, bytes]:
+    row_count = len(model.module.get_input_embeddings().weight)
+    context_length = limit_max_length(model.module.config, _MAX_CONTEXT_LENGTH)
+    try:
+        return {TABLE_FILE_NAME: compile_template(encoder, directory, row_count, context_length)}
+    except InvalidInputError as error:
+        logger.warning(
+            "only clients with the extra [train] can train this model, "
+            "because its chat template cannot be compiled: %s",
+            error,
+        )
+        return {}
 
 
 def _group_layer_tensors(names: TensorNames) -> dict[int, list[str]]:

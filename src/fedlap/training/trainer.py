@@ -20,15 +20,10 @@ from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_step_tokens
 from fedlap.training.backend import BlockReader, ModelBackend, Values
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.dataset import ClientDataset
+from fedlap.training.encoding.client_encoder import ClientEncoder
 from fedlap.training.encoding.examples import Example
-from fedlap.training.encoding.isolated_encoder import IsolatedEncoder
 from fedlap.training.memorisation import MemorisationGuard
 from fedlap.training.pytorch.backend import PyTorchBackend
-from fedlap.training.pytorch.causal_model import (
-    list_eos_token_ids,
-    load_encoder,
-    read_generation_settings,
-)
 from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 
@@ -73,18 +68,15 @@ class ChatTrainer:
         self._guard = MemorisationGuard(history_path)
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
-        self._isolated_encoder: IsolatedEncoder | None = None
+        self._encoder: ClientEncoder | None = None
 
     def load_model(self, job: JobDescriptor, asset_directory: Path, read_block: BlockReader) -> int:
         self._job = job
         self.unload_model()
         try:
-            encoder = load_encoder(asset_directory, job.spec.max_length)
-            if job.guarantee is not None:
-                eos_token_ids = list_eos_token_ids(read_generation_settings(asset_directory))
-                self._isolated_encoder = IsolatedEncoder(
-                    asset_directory, encoder.max_length, eos_token_ids, encoder.vocabulary_size
-                )
+            encoder = self._encoder = ClientEncoder(
+                asset_directory, job.spec.max_length, isolates_jinja=job.guarantee is not None
+            )
             self.backend = PyTorchBackend(job, asset_directory, read_block)
         except InvalidInputError as error:  # No chat has been read, so the operator may see the message.
             if error.__cause__ is None:
@@ -97,10 +89,9 @@ class ChatTrainer:
         self._max_length, self._round_number = encoder.max_length, 1
         self._held_out_examples: list[Example] | None = None
         self._step_deadline, self._slowdown_factor = math.inf, 1.0
-        self.dataset = ClientDataset(self._chat_file, self._isolated_encoder or encoder)
+        self.dataset = ClientDataset(self._chat_file, encoder)
         # Under a guarantee the operator sees the time of the load, so it encodes no chat.
-        restart_seconds = self._isolated_encoder.wait_until_ready() if self._isolated_encoder else 0.0
-        self._step_meter = StepMeter(job, self._time_synthetic_step, restart_seconds)
+        self._step_meter = StepMeter(job, self._time_synthetic_step, encoder.restart_seconds)
         return self.count_examples()
 
     def measure_steps(self) -> StepTimes:
@@ -120,17 +111,17 @@ class ChatTrainer:
     def set_step_timeout(self, timeout_seconds: float) -> None:
         """The next step crops its examples to the tokens that fit. Only after measure_steps."""
         self._step_deadline = time.monotonic() + timeout_seconds
-        if self._isolated_encoder is not None:
-            self._isolated_encoder.deadline = self._step_deadline
+        if self._encoder is not None:
+            self._encoder.deadline = self._step_deadline
 
     def set_cancel_event(self, event: threading.Event) -> None:
         """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError."""
-        if self._isolated_encoder is not None:
-            self._isolated_encoder.cancel_event = event
+        if self._encoder is not None:
+            self._encoder.cancel_event = event
 
     def interrupt_call(self) -> None:
         """End the running call as soon as possible. The model must then be loaded again."""
-        if (encoder := self._isolated_encoder) is not None:
+        if (encoder := self._encoder) is not None:
             encoder.close()
         if (backend := vars(self).get("backend")) is not None:
             backend.cancel()
@@ -138,7 +129,7 @@ class ChatTrainer:
     def unload_model(self) -> None:
         """Free the model's memory, and the disk space of the files that it maps."""
         self.interrupt_call()
-        self._round = self._isolated_encoder = None
+        self._round = self._encoder = None
         vars(self).pop("dataset", None)  # The time to free its cache depends on the chats.
         if (backend := vars(self).pop("backend", None)) is not None:
             backend.close()

@@ -11,34 +11,21 @@ from gguf import TokenType
 
 from fedlap.model.assets import DEFAULT_CHAT_TEMPLATE, TEMPLATE_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME
 from fedlap.model.gguf.header import GgufHeader
+from fedlap.model.split_patterns import LLAMA3_NAMES, SPLIT_PATTERNS
 from fedlap.protocol.errors import InvalidInputError
 
-_GPT2_PATTERN = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)"
-_LLAMA3_PATTERN = (
-    r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*"
-    r"|\s*[\r\n]+|\s+(?!\S)|\s+"
-)
-_LLAMA3_NAMES = ("llama-bpe", "llama3", "llama-v3")
-_SPLIT_PATTERNS = {
-    "default": [r"[\p{P}\$\+<=>\^~\|]+", _GPT2_PATTERN, r"\p{N}+", "[0-9][0-9][0-9]"],
-    "gpt-2": [_GPT2_PATTERN],
-    "smollm": [r"\p{N}", _GPT2_PATTERN],
-    **{name: [_LLAMA3_PATTERN] for name in _LLAMA3_NAMES},
-    **{name: [_LLAMA3_PATTERN.replace("{1,3}", "")] for name in ("qwen2", "deepseek-r1-qwen")},
-}
-"""By tokenizer.ggml.pre. Each pattern splits the pieces of the one before."""
 _SPECIAL_TYPES = (TokenType.CONTROL, TokenType.UNKNOWN)
 _SPACE_MARKER = "\u2581"
 
 
 def _create_byte_level_definition(header: GgufHeader, vocabulary: dict[str, int]) -> dict[str, Any]:
-    if (name := header.get_value("tokenizer.ggml.pre", str, "default")) not in _SPLIT_PATTERNS:
+    if (name := header.get_value("tokenizer.ggml.pre", str, "default")) not in SPLIT_PATTERNS:
         raise InvalidInputError(
-            f"its tokenizer.ggml.pre is {name!r}; the supported ones are {', '.join(_SPLIT_PATTERNS)}"
+            f"its tokenizer.ggml.pre is {name!r}; the supported ones are {', '.join(SPLIT_PATTERNS)}"
         )
     splits = [
         {"type": "Split", "pattern": {"Regex": pattern}, "behavior": "Isolated", "invert": False}
-        for pattern in _SPLIT_PATTERNS[name]
+        for pattern in SPLIT_PATTERNS[name]
     ]
     byte_level = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": False, "use_regex": False}
     merges = [merge.split(" ", 1) for merge in header.get_value("tokenizer.ggml.merges", list[str], [])]
@@ -47,7 +34,7 @@ def _create_byte_level_definition(header: GgufHeader, vocabulary: dict[str, int]
         "decoder": byte_level,
         "model": {
             "type": "BPE",
-            "ignore_merges": name in _LLAMA3_NAMES,
+            "ignore_merges": name in LLAMA3_NAMES,
             "vocab": vocabulary,
             "merges": merges,
         },
@@ -94,7 +81,7 @@ def _create_chat_template(header: GgufHeader, bos_token: str) -> str:
     template = header.get_value("tokenizer.chat_template", str, DEFAULT_CHAT_TEMPLATE)
     is_default = (
         header.get_value("tokenizer.ggml.model", str) == "llama"
-        or header.get_value("tokenizer.ggml.pre", str, "default") in _LLAMA3_NAMES
+        or header.get_value("tokenizer.ggml.pre", str, "default") in LLAMA3_NAMES
     )
     has_bos_token = "bos_token" in template or bos_token in template
     if header.get_value("tokenizer.ggml.add_bos_token", bool, is_default) and not has_bos_token:

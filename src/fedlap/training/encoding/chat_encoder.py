@@ -11,22 +11,33 @@ from typing import Any
 from fedlap.training.chats.files import SkippedReplies
 from fedlap.training.chats.formats import SYSTEM_ROLES, Chat, Message
 from fedlap.training.encoding.examples import Example, split_into_windows
-from fedlap.training.encoding.templates import ChatTemplate, RenderedReply, UnsupportedReplyError
+from fedlap.training.encoding.replies import RenderedReply, ReplyTemplate, UnsupportedReplyError
+from fedlap.training.encoding.special_tokens import SpecialTokenEscaper
 
 SEGMENT_REPLY_COUNT = 16
 """A chat is tokenised in segments of this many replies, so that the cost is linear in its length."""
 
 
 class ChatEncoder:
-    def __init__(self, template: ChatTemplate, max_length: int, vocabulary_size: float = math.inf) -> None:
+    def __init__(
+        self,
+        template: ReplyTemplate,
+        max_length: int,
+        vocabulary_size: float = math.inf,
+        max_window_count: int | None = None,
+    ) -> None:
+        """`max_window_count` limits the windows of one segment."""
+        self._escaper, self._max_window_count = SpecialTokenEscaper(template.tokenizer), max_window_count
         self.template = template
         self.skipped_replies = SkippedReplies()
         self.max_length, self.vocabulary_size = max_length, vocabulary_size
-        self._bos_token_ids = {template.tokenizer.bos_token_id, *template.tokenizer.encode("")}
+        self.bos_token_ids: set[int] = {template.tokenizer.bos_token_id, *template.tokenizer.encode("")} - {
+            None
+        }
 
     def count_bos_tokens(self, token_ids: Iterable[int]) -> int:
         """Return the number of leading tokens that the tokenizer puts before any text."""
-        return len(list(itertools.takewhile(self._bos_token_ids.__contains__, token_ids)))
+        return len(list(itertools.takewhile(self.bos_token_ids.__contains__, token_ids)))
 
     def encode_chats(self, chats: Iterable[Chat]) -> Iterator[Example]:
         for chat in chats:
@@ -50,18 +61,27 @@ class ChatEncoder:
             if sequences and prompt_ids[: len(sequences[-1][0])] == sequences[-1][0]:
                 targets = sequences.pop()[1] + targets
             sequences.append((prompt_ids + completion_ids, targets))
-        return [
+        all_windows = (
             window
             for ids, targets in sequences
             for window in split_into_windows(ids, targets, self.max_length, self.count_bos_tokens(ids))
-        ]
+        )
+        windows = list(itertools.islice(all_windows, self._max_window_count))
+        if next(all_windows, None) is not None:
+            self.skipped_replies.record_cause(
+                f"consecutive replies need over {self._max_window_count} windows of max_length tokens, "
+                "so their end is omitted",
+                chat.line_number,
+            )
+        return windows
 
     def encode_last_reply(
         self, messages: Sequence[Message], arguments: dict[str, Any]
     ) -> tuple[list[int], list[int]]:
         """Encode the last of `messages`. Raise UnsupportedReplyError if the model cannot use it."""
         try:
-            prompt_ids, completion_ids = self.encode_reply(self.template.render_reply(messages, arguments))
+            reply = self.template.render_reply(*self._escaper.escape_texts([messages, arguments]))
+            prompt_ids, completion_ids = self.encode_reply(reply)
             max_token_id = max(prompt_ids + completion_ids)
         except UnsupportedReplyError:
             raise

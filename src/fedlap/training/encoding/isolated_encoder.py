@@ -29,8 +29,6 @@ from fedlap.training.chats.files import SkippedReplies
 from fedlap.training.chats.formats import Chat
 from fedlap.training.encoding.chat_encoder import ChatEncoder
 from fedlap.training.encoding.examples import Example
-from fedlap.training.encoding.templates import ChatTemplate
-from fedlap.training.encoding.tokenizer import load_tokenizer
 
 MAX_ENCODING_BYTES = 2**30
 """The address space that the child process may add to that of the loaded tokenizer."""
@@ -198,9 +196,12 @@ def _limit_memory_growth(size_bytes: int) -> Iterator[None]:
 def _serve_requests(
     directory: str, max_length: int, eos_token_ids: list[int], vocabulary_size: float
 ) -> None:
+    from fedlap.training.encoding.templates import ChatTemplate
+    from fedlap.training.encoding.tokenizer import load_tokenizer
+
     replies, sys.stdout = sys.stdout.buffer, sys.stderr
     template = ChatTemplate(load_tokenizer(Path(directory)), eos_token_ids)
-    encoder = ChatEncoder(template, max_length, vocabulary_size)
+    encoder = ChatEncoder(template, max_length, vocabulary_size, MAX_SEGMENT_WINDOW_COUNT)
     requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
     threading.Thread(target=_read_requests, args=(requests,), daemon=True).start()
     limit_bytes = psutil.Process().memory_info().vms + MAX_ENCODING_BYTES
@@ -212,12 +213,6 @@ def _serve_requests(
         request = requests.get()
         with _limit_memory_growth(_BASE_ENCODING_BYTES + _ENCODING_BYTES_PER_CHAT_BYTE * len(request)):
             windows = encoder.encode_windows(*pickle.loads(request)) if request else []
-        if len(windows) > MAX_SEGMENT_WINDOW_COUNT:
-            del windows[MAX_SEGMENT_WINDOW_COUNT:]
-            recorder.causes.append(
-                f"consecutive replies need over {MAX_SEGMENT_WINDOW_COUNT} windows of max_length tokens, "
-                "so their end is omitted"
-            )
         pickle.dump((windows, recorder.causes), replies)
         replies.flush()
 

@@ -9,18 +9,16 @@ import os
 import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from dataclasses import dataclass
 from datetime import datetime
 from functools import reduce
 from typing import Any
 
-from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chats.formats import Message
 from fedlap.training.chats.record_fields import is_sentence, iterate_leaves, quote_name
 from fedlap.training.encoding.dialects import Dialect, decode_arguments, iterate_dialects
+from fedlap.training.encoding.replies import THINK_END, THINK_START, RenderedReply, UnsupportedReplyError
 
 _MARKER, _PROBE_TEXT = "fedlapMarker7f3a", "fedlapProbe7f3a"
-_THINK_START, _THINK_END = "<think>", "</think>"
 _INLINE_REASONING = re.compile(r"(?:\s*<think>)?(?P<reasoning>.*)</think>\s*", re.DOTALL)
 _INCOMPLETE_TAG = re.compile(r"<[^<>]*\Z")
 _WORD, _ESCAPE = re.compile(r"\w+"), re.compile(r"\\[nrt]")
@@ -42,19 +40,8 @@ _DATE_MACRO = (
 )
 
 
-class UnsupportedReplyError(InvalidInputError):
-    """The template cannot express a reply or its prompt. The message quotes no chat text."""
-
-
 class _DroppedInputError(UnsupportedReplyError):
     """The template renders the chat, but without one of its fields."""
-
-
-@dataclass(frozen=True, repr=False)
-class RenderedReply:
-    prompt: str
-    completion: str
-    """Ends with its only stop token."""
 
 
 def _iterate_inputs(message: Message, is_reply: bool = True) -> Iterator[tuple[str, str]]:
@@ -65,7 +52,7 @@ def _iterate_inputs(message: Message, is_reply: bool = True) -> Iterator[tuple[s
     for call in message.get("tool_calls", ()):
         leaves = iterate_leaves([call["function"]["name"], decode_arguments(call)])
         yield from (("`tool_calls`", str(leaf)) for leaf in leaves if not isinstance(leaf, bool))
-    text = message["content"].rpartition(_THINK_END)[2]
+    text = message["content"].rpartition(THINK_END)[2]
     if "tool_calls" not in message:
         yield f"the role `{message['role']}`", text
     elif is_reply:
@@ -140,11 +127,11 @@ class ChatTemplate:
     def __init__(self, tokenizer: Any, eos_token_ids: Collection[int] = ()) -> None:
         """`eos_token_ids` are the checkpoint's. Raise UnsupportedReplyError if no chat can be rendered."""
         self.tokenizer = tokenizer
-        self._has_think_tags = _THINK_END in str(tokenizer.chat_template)
+        self._has_think_tags = THINK_END in str(tokenizer.chat_template)
         self._reads_reasoning_field = "reasoning_content" in str(tokenizer.chat_template)
         self._special_tokens = {token.content for token in tokenizer.added_tokens_decoder.values()} - {
-            _THINK_START,
-            _THINK_END,
+            THINK_START,
+            THINK_END,
         }
         known_ids = {*eos_token_ids, tokenizer.eos_token_id} & set(tokenizer.added_tokens_decoder)
         self._stop_tokens = set(tokenizer.convert_ids_to_tokens(sorted(known_ids)))
@@ -227,7 +214,7 @@ class ChatTemplate:
         self, dialect: Dialect, messages: Sequence[Message], arguments: dict[str, Any]
     ) -> RenderedReply:
         *context, reply = messages
-        if "reasoning_content" in reply or _THINK_END in reply["content"]:
+        if "reasoning_content" in reply or THINK_END in reply["content"]:
             arguments = {"enable_thinking": True, "thinking": True} | arguments
         prompt = self._apply_template(dialect, context, arguments, is_prompt=True)
         text = self._apply_template(dialect, messages, arguments)
@@ -254,25 +241,23 @@ class ChatTemplate:
         """Return `turn` with the reasoning of `reply`, which templates remove from finished turns."""
         inline_match = _INLINE_REASONING.match(reply["content"])
         reasoning = reply.get("reasoning_content") or (inline_match["reasoning"] if inline_match else "")
-        is_open = prompt.rstrip().endswith(_THINK_START)
-        if reasoning.strip() in turn and (_THINK_END in turn or not is_open):
+        is_open = prompt.rstrip().endswith(THINK_START)
+        if reasoning.strip() in turn and (THINK_END in turn or not is_open):
             return turn
         if not is_open and (
-            prompt.rstrip().endswith(_THINK_END) or not (inline_match or self._has_think_tags)
+            prompt.rstrip().endswith(THINK_END) or not (inline_match or self._has_think_tags)
         ):
             raise _DroppedInputError("the chat template drops `reasoning_content`")
         if inline_match and "reasoning_content" not in reply:
             block: str = reply["content"][inline_match.start("reasoning") : inline_match.end()]
         elif is_open and not prompt.endswith("\n"):
-            block = reasoning + _THINK_END
+            block = reasoning + THINK_END
         else:
-            block = f"\n{reasoning.strip()}\n{_THINK_END}\n\n"
+            block = f"\n{reasoning.strip()}\n{THINK_END}\n\n"
         if is_open and prompt.endswith("\n"):
             block = block.removeprefix("\n")
         answer = turn[match.end() :] if (match := _INLINE_REASONING.match(turn)) else turn
-        return (
-            ("" if is_open else _THINK_START) + block + (answer.lstrip() if block[-1].isspace() else answer)
-        )
+        return ("" if is_open else THINK_START) + block + (answer.lstrip() if block[-1].isspace() else answer)
 
     def _apply_template(
         self,
@@ -308,7 +293,7 @@ def _remove_text(text: str, token: str) -> str:
 
 def _extract_reasoning(message: Message) -> Message:
     """Move a reply's leading <think> block to `reasoning_content`."""
-    is_inline = message["role"] == "assistant" and message["content"].lstrip().startswith(_THINK_START)
+    is_inline = message["role"] == "assistant" and message["content"].lstrip().startswith(THINK_START)
     if not is_inline or not (match := _INLINE_REASONING.match(message["content"])):
         return message
     fields = {"reasoning_content": match["reasoning"].strip("\n")} if match["reasoning"].strip() else {}

@@ -16,7 +16,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chats.files import read_chats
 from fedlap.training.chats.formats import Chat
 from fedlap.training.encoding.chat_encoder import ChatEncoder
-from fedlap.training.encoding.templates import UnsupportedReplyError
+from fedlap.training.encoding.replies import UnsupportedReplyError
 from fedlap.training.evaluation.drift import Baseline, compute_divergences, record_baseline
 from fedlap.training.evaluation.generation import decode_reply, generate_replies
 from fedlap.training.pytorch.causal_model import load_causal_model, load_encoder
