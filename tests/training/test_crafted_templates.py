@@ -112,7 +112,7 @@ def test_client_process_receives_a_bounded_number_of_windows(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
     messages = create_messages("Hello", "a " * 50_000)
     (tmp_path / "long.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
-    [chat], encoder = read_chats(tmp_path / "long.jsonl"), trainer._encoder._jinja_encoder
+    [chat], encoder = read_chats(tmp_path / "long.jsonl"), trainer.dataset._encoder
 
     assert len(encoder.encode_windows(chat, 0)) == 512
     assert "over 512 windows" in encoder.skipped_replies.list_causes()[0]
@@ -121,7 +121,7 @@ def test_client_process_receives_a_bounded_number_of_windows(tmp_path):
 def test_examples_equal_those_of_the_client_process_also_after_a_kill(tmp_path):
     previous_children = set(psutil.Process().children())
     job, trainer = load_private_trainer(tmp_path, "", "Hello " * 30)
-    [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer._encoder._jinja_encoder
+    [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
     expected_keys = [item.key for item in load_encoder(job.asset_directory, 64).encode_windows(chat, 0)]
     assert [item.key for item in encoder.encode_windows(chat, 0)] == expected_keys != []
 
@@ -134,7 +134,7 @@ def test_examples_equal_those_of_the_client_process_also_after_a_kill(tmp_path):
 def test_chat_is_encoded_again_if_the_process_is_killed_while_it_works(tmp_path):
     previous_children = set(psutil.Process().children())
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
-    [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer._encoder._jinja_encoder
+    [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
     [child] = set(psutil.Process().children()) - previous_children
     send_request = encoder._send_request
 
@@ -156,7 +156,7 @@ async def test_cancelled_call_frees_the_thread_and_suspends_the_template(tmp_pat
     trainer.start_round(0, 0)
     step = asyncio.create_task(asyncio.to_thread(trainer.train_step))
     try:
-        await wait_until(lambda: trainer._encoder._jinja_encoder._replies)
+        await wait_until(lambda: trainer.dataset._encoder._jinja_encoder._replies)
         cancel_event.set()
         assert not await step
         await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
@@ -167,22 +167,26 @@ async def test_cancelled_call_frees_the_thread_and_suspends_the_template(tmp_pat
 async def test_stored_reply_does_not_resume_the_template_of_another_chat(tmp_path):
     previous_children = set(psutil.Process().children())
     _, trainer = load_private_trainer(tmp_path, ENDLESS_LOOP, "Hello", "PIN 7381")
-    [child], encoder = set(psutil.Process().children()) - previous_children, trainer._encoder._jinja_encoder
+    [child], encoder = set(psutil.Process().children()) - previous_children, trainer.dataset._encoder
     chats = read_chats(tmp_path / "chats.jsonl")
     child.suspend()
     try:
         # The process gets no SIGCONT, so both calls are cancelled while their requests run.
         for count, chat in enumerate(chats, 1):
-            with mock.patch.object(encoder, "_set_suspended"):
+            with mock.patch.object(encoder._jinja_encoder, "_set_suspended"):
                 trainer.set_cancel_event(cancel_event := threading.Event())
                 call = asyncio.create_task(asyncio.to_thread(encoder.encode_windows, chat, 0))
-                await wait_until(lambda: any(reply.running() for reply in list(encoder._replies.values())))
+                await wait_until(
+                    lambda: any(reply.running() for reply in list(encoder._jinja_encoder._replies.values()))
+                )
                 cancel_event.set()
                 with pytest.raises(CallCancelledError):
                     await call
             if count == 1:
                 child.resume()
-                await wait_until(lambda: all(reply.done() for reply in encoder._replies.values()))
+                await wait_until(
+                    lambda: all(reply.done() for reply in encoder._jinja_encoder._replies.values())
+                )
         child.suspend()
         await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
         trainer.set_cancel_event(threading.Event())
@@ -255,7 +259,7 @@ def test_peak_memory_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp_pa
     _, trainer = load_private_trainer(tmp_path, allocation, "Hello", "PIN 7381")
     peak_sizes_kib = []
     for chat in read_chats(tmp_path / "chats.jsonl"):
-        trainer._encoder._jinja_encoder.encode_windows(chat, 0)
+        trainer.dataset._encoder.encode_windows(chat, 0)
         [child] = set(psutil.Process().children()) - previous_children
         status = Path(f"/proc/{child.pid}/status").read_text()
         peak_sizes_kib.append(int(status.partition("VmHWM:")[2].split()[0]))
@@ -271,7 +275,7 @@ def test_processor_time_of_the_tokenizer_process_does_not_depend_on_the_chat(tmp
     [child], durations = set(psutil.Process().children()) - previous_children, []
     for chat in read_chats(tmp_path / "chats.jsonl"):
         start_seconds = child.cpu_times().user
-        trainer._encoder._jinja_encoder.encode_windows(chat, 0)
+        trainer.dataset._encoder.encode_windows(chat, 0)
         durations.append(child.cpu_times().user - start_seconds)
 
     assert durations[1] - durations[0] < 0.05

@@ -1,19 +1,26 @@
 """`fedlap client`: run one client, or seed its model from a local checkpoint."""
 
 import asyncio
+import importlib.util
 import math
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
 from fedlap.cli.options import inspect_model, require_extra
+from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.wording import format_count
 
 app = typer.Typer(rich_markup_mode=None)
 
 DEFAULT_DIRECTORY = Path("fedlap-client")
+_BACKEND_MODULES = {
+    "engine": ["fedlap_engine"],
+    "pytorch": ["transformers"],
+    "auto": ["fedlap_engine", "transformers"],
+}
 DirectoryOption = Annotated[Path, typer.Option(help="Holds the client's model. It survives restarts.")]
 
 
@@ -47,6 +54,16 @@ def run_client(
     task_seconds: Annotated[
         int | None, typer.Option(min=1, help="Exit after this time, and take only rounds that end before.")
     ] = None,
+    backend: Annotated[
+        Literal["auto", "engine", "pytorch"],
+        typer.Option(help="auto takes the engine if it can run the model."),
+    ] = "auto",
+    threads: Annotated[
+        int | None, typer.Option(min=1, max=256, help="Threads that compute a training step.")
+    ] = None,
+    memory_gb: Annotated[
+        float, typer.Option(min=0.5, max=1000, help="The client's memory with the engine.")
+    ] = 1.0,
 ) -> None:
     """Train on local chats whenever the service invites it."""
     if context.invoked_subcommand is not None:
@@ -81,12 +98,17 @@ def run_client(
             else create_command_attestation(str(attestation_command))
         )
         access, refresh_token = load_bootstrap(bootstrap, attestation), None
-    require_extra("train", "transformers")
-    from fedlap.training.pytorch.threads import limit_threads
+    if not any(map(importlib.util.find_spec, _BACKEND_MODULES[backend])):
+        raise FedlapError(
+            f"--backend {backend} is not installed: the engine comes from `pip install ./engine`, "
+            "and PyTorch with the extra [train]"
+        )
+    require_extra("device", "tokenizers")
+    from fedlap.training.backend_choice import BackendOptions
     from fedlap.training.trainer import ChatTrainer
 
-    limit_threads()
-    trainer = ChatTrainer(data, data_client_id, directory / "training.json")
+    backend_options = BackendOptions(backend, threads, int(memory_gb * 1e9))
+    trainer = ChatTrainer(data, data_client_id, directory / "training.json", backend_options)
     client = serve_client(
         access,
         directory,

@@ -18,12 +18,12 @@ from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_step_tokens
 from fedlap.training.backend import BlockReader, ModelBackend, Values
+from fedlap.training.backend_choice import BackendOptions, open_backend
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.encoding.client_encoder import ClientEncoder
 from fedlap.training.encoding.examples import Example
 from fedlap.training.memorisation import MemorisationGuard
-from fedlap.training.pytorch.backend import PyTorchBackend
 from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 
@@ -54,7 +54,11 @@ class ChatTrainer:
     """Of the gradient and its update rule."""
 
     def __init__(
-        self, chat_path: Path, client_id: str | None = None, history_path: Path | None = None
+        self,
+        chat_path: Path,
+        client_id: str | None = None,
+        history_path: Path | None = None,
+        backend_options: BackendOptions | None = None,
     ) -> None:
         """Use the chats of `client_id` in `chat_path`, or all of them. An invalid file raises here.
 
@@ -65,6 +69,7 @@ class ChatTrainer:
                 f"the chat file {chat_path} would be replaced by the client's training history: "
                 "rename the file, or use another directory for the client"
             )
+        self._backend_options = backend_options or BackendOptions()
         self._guard = MemorisationGuard(history_path)
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
@@ -77,7 +82,7 @@ class ChatTrainer:
             encoder = self._encoder = ClientEncoder(
                 asset_directory, job.spec.max_length, isolates_jinja=job.guarantee is not None
             )
-            self.backend = PyTorchBackend(job, asset_directory, read_block)
+            self.backend = open_backend(job, asset_directory, read_block, self._backend_options)
         except InvalidInputError as error:  # No chat has been read, so the operator may see the message.
             if error.__cause__ is None:
                 raise ModelLoadError(str(error)) from error

@@ -63,6 +63,7 @@ def _iterate_role_sequences() -> Iterator[tuple[str, ...]]:
         for roles in itertools.product(("user", "assistant"), repeat=length):
             if system_roles or roles:
                 yield (*system_roles, *roles, "assistant")
+    yield ("user", "assistant") * 3  # For a template that requires the roles to alternate.
 
 
 def _create_messages(roles: Sequence[str], texts: Sequence[str]) -> list[Message]:

@@ -16,10 +16,18 @@ _MAX_COMMAND_THREAD_COUNT = 8
 _SAMPLE_SECONDS = 0.1
 
 
-def limit_threads(max_thread_count: int = _DEFAULT_THREAD_COUNT) -> None:
+def _limit_threads(max_thread_count: int) -> None:
     """Stay within the affinity mask and the CPU quota, unless OMP_NUM_THREADS has a value."""
     if not os.environ.get("OMP_NUM_THREADS", "").strip():
         torch.set_num_threads(max(min(max_thread_count, _DEFAULT_THREAD_COUNT, count_usable_cpus()), 1))
+
+
+def set_thread_count(thread_count: int | None) -> None:
+    """Without `thread_count`, keep the current count within the usable cores."""
+    if thread_count is None:
+        _limit_threads(torch.get_num_threads())
+    else:
+        torch.set_num_threads(thread_count)
 
 
 def limit_threads_to_idle_cores() -> None:
@@ -29,4 +37,4 @@ def limit_threads_to_idle_cores() -> None:
         for cpu, percent in enumerate(psutil.cpu_percent(_SAMPLE_SECONDS, percpu=True))
         if cpu in permitted_cpus
     )
-    limit_threads(min(round(idle_count), _MAX_COMMAND_THREAD_COUNT))
+    _limit_threads(min(round(idle_count), _MAX_COMMAND_THREAD_COUNT))
