@@ -1,10 +1,13 @@
 """A run with real processes at three sites."""
 
 import os
+import socket
 
 import pytest
 
+from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.network.namespaces import is_isolation_permitted
+from fedlap.simulation.network.sites import require_round_trip
 from fedlap.simulation.run import run_simulation
 from fedlap.simulation.scenario import load_scenario
 from tests.support.scenarios import format_fault, write_scenario
@@ -23,3 +26,10 @@ def test_a_job_survives_the_partition_of_its_leader_s_site(tmp_path):
     assert len(fault.target_ids) == 3 and len({name[-1] for name in fault.target_ids}) == 1
     assert report.commit_step_seconds["store_sums"].p50 > 0.04
     assert report.cross_site_bytes_per_round > 20_000
+
+
+def test_server_host_that_is_nearer_than_its_site_is_refused():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        require_round_trip(*listener.getsockname(), 0)
+        with pytest.raises(FedlapError, match="site_round_trip_ms is 10000"):
+            require_round_trip(*listener.getsockname(), 10_000)

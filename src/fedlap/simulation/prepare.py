@@ -11,10 +11,10 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from fedlap.operations.addresses import create_peers, parse_sites
-from fedlap.operations.provisioning import initialise_cluster
+from fedlap.operations.provisioning import get_node_directory, initialise_cluster
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError
-from fedlap.runtime.config import PeerConfig
+from fedlap.runtime.config import PeerConfig, update_node_settings
 from fedlap.security.roles import NodeRole
 from fedlap.simulation import real_training
 from fedlap.simulation.host.collection import create_collector_credentials
@@ -79,6 +79,9 @@ def prepare_run(
         peers["key_holder"],
         scenario.create_policy(),
     )
+    for peer in peers["key_holder"]:
+        directory = get_node_directory(run.cluster_directory, peer.node_id)
+        update_node_settings(directory, enrolled_count=scenario.fleet.population)
     host_addresses = hosts.list_addresses() if hosts else ()
     if host_addresses:
         create_collector_credentials(run, host_addresses[0])
@@ -122,8 +125,8 @@ def _check_requirements(scenario: Scenario, hosts: Hosts | None, is_isolated: bo
         raise InvalidInputError("a run on several hosts needs a synthetic model")
     if hosts is not None and not set(hosts.list_server_addresses()).isdisjoint(hosts.fleet):
         raise InvalidInputError("a fleet host cannot also run servers or the collector")
-    if scenario.cluster.sites > 1 and not is_isolated:
-        raise InvalidInputError("cluster.sites needs a run on one host that permits Linux namespaces")
+    if scenario.cluster.sites > 1 and not (is_isolated or (hosts and scenario.fleet.transfer_ratio)):
+        raise InvalidInputError("cluster.sites needs Linux namespaces, and on several hosts shaped links")
     for index, fault in enumerate(scenario.faults):
         if fault.target == "clients":
             has_router = is_isolated or (hosts is not None and scenario.fleet.transfer_ratio > 0)

@@ -36,7 +36,7 @@ from fedlap.simulation.host.workers import Fleet, compute_final_timeout
 from fedlap.simulation.network import relay
 from fedlap.simulation.network.namespaces import Router
 from fedlap.simulation.network.shaping import compute_max_segment_count
-from fedlap.simulation.network.sites import connect_sites, read_cross_site_bytes
+from fedlap.simulation.network.sites import connect_sites, read_cross_site_bytes, require_round_trip
 from fedlap.simulation.progress import Progress
 from fedlap.simulation.results import (
     HOST_FILE_PREFIX,
@@ -85,7 +85,7 @@ class HostRunner:
             )
             for server in plan.list_servers(options.host_index)
         }
-        if (cluster := plan.scenario.cluster).sites > 1:
+        if (cluster := plan.scenario.cluster).sites > 1 and self._router:
             connect_sites(
                 exit_stack, plan.list_site_addresses(), cluster.site_round_trip_ms, cluster.site_mbit_s
             )
@@ -152,6 +152,7 @@ class HostRunner:
             _print_progress(Progress("waiting for the other hosts"))
             if not await self._wait_for_stage("ready", REMOTE_START_TIMEOUT_SECONDS):
                 raise FedlapError(f"not every host was ready within {REMOTE_START_TIMEOUT_SECONDS:g} s")
+            await asyncio.to_thread(self._check_site_distances)
         else:
             await monitor.wait_for_cluster()
             await fleet.start_phones()
@@ -194,6 +195,14 @@ class HostRunner:
             await injector.observe_status(status)
             await self._fleet.follow_history()
 
+    def _check_site_distances(self) -> None:
+        site_indices = {server.plan.site_index for server in self._servers.values()}
+        for server in self._plan.servers:
+            if site_indices - {server.site_index}:
+                require_round_trip(
+                    server.address, server.port, self._plan.scenario.cluster.site_round_trip_ms
+                )
+
     async def _start_relays(self, router: Router) -> None:
         endpoints = [(socket.gethostbyname(server.address), server.port) for server in self._plan.servers]
         router.add_local_addresses({address for address, _ in endpoints})
@@ -214,7 +223,7 @@ class HostRunner:
     def _take_samples(self, is_final: bool = False) -> None:
         for sampler in self._samplers:
             self._writer.write_record(sampler.take_sample(is_final))
-        if self._plan.scenario.cluster.sites > 1:
+        if self._plan.scenario.cluster.sites > 1 and self._plan.is_isolated:
             self._writer.write_record(SiteTrafficSampled(time.time(), read_cross_site_bytes()))
 
     def _create_sampler(self, server: Server) -> UsageSampler:

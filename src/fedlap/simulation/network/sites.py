@@ -5,10 +5,13 @@ Servers' packets first pass the shaper of their pair of sites. Phones' packets a
 
 import itertools
 import json
+import socket
 import subprocess
 import sys
+import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from fedlap.protocol.errors import FedlapError
@@ -21,6 +24,8 @@ _FIRST_RULE_PRIORITY = 30_000
 _BURST_SECONDS = 0.005
 _MIN_BURST_BYTES = 3028
 _MIN_QUEUE_MILLISECONDS = 20
+_MIN_ROUND_TRIP_SHARE = 0.8
+_CONNECT_TIMEOUT_SECONDS = 30.0
 
 
 class SiteAddresses(NamedTuple):
@@ -32,6 +37,9 @@ def connect_sites(
     exit_stack: ExitStack, sites: Sequence[SiteAddresses], round_trip_ms: float, mbit_per_second: float
 ) -> None:
     """A link queues one round trip of packets. With `mbit_per_second` 0, its rate is unlimited."""
+    sites = [site._replace(servers=list(set(map(socket.gethostbyname, site.servers)))) for site in sites]
+    # A relay's packets come back from the delay with a source address of this namespace.
+    Path("/proc/sys/net/ipv4/conf/all/accept_local").write_text("1")
     devices = {
         (source, target): f"{_LINK_PREFIX}{source}-{target}"
         for source, target in itertools.permutations(range(len(sites)), 2)
@@ -68,6 +76,18 @@ def connect_sites(
         latency_ms = max(round_trip_ms, _MIN_QUEUE_MILLISECONDS)
         queue = f"tbf rate {mbit_per_second}mbit burst {burst_bytes} latency {latency_ms}ms"
     run_tool(["tc", "-batch", "-"], (f"qdisc replace dev {name} root {queue}" for name in devices.values()))
+
+
+def require_round_trip(address: str, port: int, round_trip_ms: float) -> None:
+    """Raise FedlapError if a server of another site is much nearer than `round_trip_ms`."""
+    start_time = time.monotonic()
+    with suppress(OSError):  # A refusal also takes one round trip.
+        socket.create_connection((address, port), _CONNECT_TIMEOUT_SECONDS).close()
+    if (measured_ms := 1000 * (time.monotonic() - start_time)) < _MIN_ROUND_TRIP_SHARE * round_trip_ms:
+        raise FedlapError(
+            f"{address} is at another site and {measured_ms:.0f} ms away, but cluster.site_round_trip_ms is "
+            f"{round_trip_ms:g}: delay the traffic between the servers' hosts"
+        )
 
 
 def read_cross_site_bytes() -> int:

@@ -195,7 +195,8 @@ def create_report(
         upload_bytes_per_update=compute_ratio(sent_bytes, update_count),
         download_bytes_per_update=compute_ratio(received_bytes, update_count),
         cross_site_bytes_per_round=compute_ratio(
-            _measure_site_traffic(history, start_time, end_time), rounds_committed
+            None if plan.host_addresses else _measure_site_traffic(history, start_time, end_time),
+            rounds_committed,
         ),
         server_cpu_seconds_per_update=compute_ratio(server_cpu_seconds, update_count),
         peak_rss_bytes={role: figures.peak_rss_bytes for role, figures in server_usage.items()},
