@@ -373,10 +373,3 @@ def test_members_whose_deliveries_close_each_round_are_not_stalled():
         fleet.commit_round(is_immediate=True)
     fleet.advance_time(0)
     assert len(fleet.scheduler.invitations.readiness.ready) == 11
-
-
-def test_a_released_member_keeps_its_open_rounds_and_gets_no_other():
-    fleet = ScheduledFleet(11)
-    fleet.scheduler.invitations.release_client("client-0")
-    fleet.commit_round()
-    assert ["client-0" in cohort.client_ids for cohort in fleet.job.cohorts] == [True, False]

@@ -10,6 +10,10 @@ _READY_PATCH_COUNT = 1.25
 _MAX_SUSPENSION_SECONDS = 3600.0
 
 
+def get_task_end(report: CheckIn, reported_at: float) -> float:
+    return math.inf if report.task_end_seconds is None else reported_at + report.task_end_seconds
+
+
 @dataclass(slots=True)
 class InvitedClient:
     client_id: str
@@ -31,6 +35,11 @@ class InvitedClient:
     pace: PaceReport | None = None
     offset: float | None = None
     """Logarithm of its training time / the block's cost."""
+    task_end: float = math.inf
+    idle_at: float = -math.inf
+    """When it could start the first of its open rounds."""
+    capacity: float = 1.0
+    """The share of the rounds that it can serve, from the first that a new invitation could fill."""
 
     def record_report(self, report: CheckIn, reported_at: float, report_timeout_seconds: float) -> None:
         missing_bytes = report.loading_bytes if report.pending_bytes is None else report.pending_bytes
@@ -45,6 +54,7 @@ class InvitedClient:
         self.report, self.reported_at = report, reported_at
         self.present_until = reported_at + report_timeout_seconds
         self.pace = report.pace or self.pace
+        self.task_end = get_task_end(report, reported_at)
 
     def record_delivery(self, round_number: int, elapsed_seconds: float | None) -> None:
         """Take the fastest delivery as the pace of a client that reports none."""
@@ -65,7 +75,7 @@ class InvitedClient:
     def is_ready(self, latest_version: int, patch_size_bytes: float, now: float) -> bool:
         """Predict whether the client is present and within about one patch of `latest_version`."""
         report = self.report
-        if report.pending_bytes is None or now > self.present_until:
+        if report.pending_bytes is None or now > min(self.present_until, self.task_end):
             return False
         pending_bytes = report.pending_bytes + (latest_version - report.manifest_version) * patch_size_bytes
         pending_bytes -= (report.download_bytes_per_second or 0.0) * (now - self.reported_at)

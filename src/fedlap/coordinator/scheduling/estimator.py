@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
+from dataclasses import replace
 from statistics import median, median_low
 
 import numpy as np
@@ -15,6 +16,7 @@ from fedlap.coordinator.scheduling.planner import (
     UNMEASURED_SECONDS,
     FleetEstimate,
     PeriodPlan,
+    compute_median,
 )
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import JobDescriptor
@@ -44,7 +46,8 @@ class FleetEstimator:
         """Until a quorum is measured, a former leader's block times stand in for the members."""
         block_size_bytes = max(block.size_bytes for block in job.layout.blocks)
         self.patch_size_bytes = float(block_size_bytes if job.spec.download == "raw" else 0)
-        self._commit_seconds = self._unmeasured_seconds = 0.0
+        self.commit_seconds = self._unmeasured_seconds = self._delay_seconds = self._median_offset = 0.0
+        self._rates: LinkRates | None = None
         self.delivery_share = UNMEASURED_DELIVERY_SHARE
 
     def fit_reports(self, clients: Collection[InvitedClient], round_numbers: range, now: float) -> None:
@@ -79,7 +82,7 @@ class FleetEstimator:
             seconds = list(map(_compute_commit_seconds, (None, *summaries), summaries))
             if len(seconds) == 1:
                 seconds.append(summaries[0].train_seconds or math.inf)
-            self._commit_seconds = max(median_low(seconds), 0.0)
+            self.commit_seconds = max(median_low(seconds), 0.0)
             shares = (
                 item.counted_count / max(item.assigned_count, item.counted_count, 1) for item in summaries
             )
@@ -104,26 +107,38 @@ class FleetEstimator:
         else:
             return None
         offsets = [client.offset or 0.0 for client in sample] or [0.0]
-        train_seconds = budget_share * self._get_block_seconds(block) * np.exp(offsets)
-        uploads = self._fill_rates([client.report.upload_bytes_per_second for client in sample])
-        downloads = (
-            self._fill_rates([client.report.download_bytes_per_second for client in sample]) or uploads
-        )
+        self._median_offset = compute_median(np.array(offsets))
+        upload = self._find_median_rate([client.report.upload_bytes_per_second for client in sample])
+        download = self._find_median_rate([client.report.download_bytes_per_second for client in sample])
+        self._rates = LinkRates(round(upload), round(download or upload)) if upload else None
+        # One client cannot move the lower median.
+        self._delay_seconds = median_low([item.pace.delay_seconds for item in sample if item.pace] or [0.0])
+        seconds = budget_share * self._get_block_seconds(block) * math.exp(self._median_offset)
+        fleet = self.estimate_clients(sample, block, seconds)
+        return fleet if upload else replace(fleet, preferred_upload_seconds=fleet.train_seconds)
+
+    def estimate_clients(
+        self, clients: Sequence[InvitedClient], block: int, median_train_seconds: float = 1.0
+    ) -> FleetEstimate:
+        """Whatever a client has not measured is the median of the latest `estimate_fleet`."""
+        offsets = [0.0 if item.offset is None else item.offset - self._median_offset for item in clients]
+        uploads = downloads = [math.inf]
+        if rates := self._rates:
+            uploads = [item.report.upload_bytes_per_second or rates.upload for item in clients]
+            downloads = [item.report.download_bytes_per_second or rates.download for item in clients]
         parameter_count, widths = self._job.layout.blocks[block].parameter_count, self._scheme.widths
         preferred_seconds, min_seconds = (
-            np.divide(compute_planned_size(self._scheme, parameter_count, width), uploads or np.inf)
+            np.divide(compute_planned_size(self._scheme, parameter_count, width), uploads)
             for width in (widths[0], widths[-1])
         )
-        # One client cannot move the lower median.
-        delay_seconds = median_low([client.pace.delay_seconds for client in sample if client.pace] or [0.0])
         return FleetEstimate(
-            train_seconds=train_seconds,
-            download_seconds=np.divide(self.patch_size_bytes, downloads or np.inf) + self._unmeasured_seconds,
+            train_seconds=median_train_seconds * np.exp(offsets or [0.0]),
+            download_seconds=np.divide(self.patch_size_bytes, downloads) + self._unmeasured_seconds,
             min_upload_seconds=min_seconds,
-            preferred_upload_seconds=preferred_seconds if uploads else train_seconds,
-            rates=LinkRates(round(median(uploads)), round(median(downloads))) if uploads else None,
-            commit_seconds=self._commit_seconds,
-            delay_seconds=delay_seconds,
+            preferred_upload_seconds=preferred_seconds,
+            rates=rates,
+            commit_seconds=self.commit_seconds,
+            delay_seconds=self._delay_seconds,
             delivery_share=self.delivery_share,
         )
 
@@ -132,13 +147,11 @@ class FleetEstimator:
         blocks, seconds = zip(*sorted(self.block_seconds.items()) or [(0, UNMEASURED_SECONDS)], strict=True)
         return float(np.interp(block, blocks, seconds))
 
-    def _fill_rates(self, rates: list[float | None]) -> list[float]:
-        """Give unmeasured links the median rate. Return no rates while few links are measured."""
+    def _find_median_rate(self, rates: list[float | None]) -> float | None:
+        """Return None while few links are measured."""
         known_rates = [rate for rate in rates if rate]
-        if len(known_rates) < max(self._smallest_quorum, _QUORUM_SHARE * len(rates)):
-            return []
-        median_rate = median(known_rates)
-        return [rate or median_rate for rate in rates]
+        has_quorum = len(known_rates) >= max(self._smallest_quorum, _QUORUM_SHARE * len(rates))
+        return median(known_rates) if has_quorum else None
 
 
 def _compute_commit_seconds(previous: RoundSummary | None, summary: RoundSummary) -> float:

@@ -1,14 +1,14 @@
 """The table of invited clients, its timeouts, and the decision on each uninvited one. No I/O."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence, Set
 from statistics import median
 
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.aggregation.hash_sample import ClientCounter
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
-from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
+from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient, get_task_end
 from fedlap.coordinator.scheduling.planner import (
     UNMEASURED_SECONDS,
     compute_first_cohort_size,
@@ -33,6 +33,10 @@ _MIN_REPORT_INTERVAL_SECONDS = 0.4
 _MAX_REPORTS_PER_SECOND = 1000
 # Uninvited clients of each class that check in per round, as a share of the cohort. Rotation needs 1/7.
 _IDLE_CHECK_IN_SHARE = 0.25
+# Some arrive too late in their task or in the round.
+_CHECK_INS_PER_MISSING_CLIENT = 2.0
+# The most invited clients per required one, however short their tasks are.
+_MAX_INVITATION_FACTOR = 3
 # Clients that cannot load the model check in too, which raises that rate by up to 1 / this.
 _MIN_ABLE_SHARE = 0.125
 # The progress timeout is this many periods, and at least the time to load the model at the rate below.
@@ -66,6 +70,8 @@ class Invitations:
         """Since the latest version."""
         self._supply_counts: Counter[int] = Counter()
         """The clients that are expected to serve, by failure_count."""
+        self._capacities: defaultdict[int, float] = defaultdict(float)
+        """The sum of their capacities, by failure_count."""
         self._peak_ready_count = 0
         model_size_bytes = sum(block.size_bytes for block in job.layout.blocks)
         self._load_seconds = _MIN_PROGRESS_TIMEOUT_SECONDS + model_size_bytes / _LOAD_BYTES_PER_SECOND
@@ -76,8 +82,10 @@ class Invitations:
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
-        self.released_ids: set[str] = set()
-        """The members that `release_client` has given to another job."""
+        self.min_task_end: float | None = None
+        """An earlier end leaves a new client no useful round. None until the period is known."""
+        self._missing_count = 0.0
+        """The largest lack of capacity since the latest version, or half of the previous one."""
         self.budget = CatchUpBudget(job)
         self.supply = BudgetSupply(job, fleet)
         self._sample_count = 0
@@ -107,14 +115,10 @@ class Invitations:
         return min(max(seconds, _MIN_REPORT_INTERVAL_SECONDS), MAX_WAIT_SECONDS)
 
     @property
-    def required_count(self) -> int:
-        """The clients that the job needs at once, with its standby clients."""
-        return count_required_clients(self.cohort_size)
-
-    @property
     def idle_check_ins_per_second(self) -> float | None:
-        share = _IDLE_CHECK_IN_SHARE / max(self.supply.able_share, _MIN_ABLE_SHARE)
-        return self.period_seconds and share * self.cohort_size / self.period_seconds
+        count = _IDLE_CHECK_IN_SHARE * self.cohort_size + _CHECK_INS_PER_MISSING_CLIENT * self._missing_count
+        count /= max(self.supply.able_share, _MIN_ABLE_SHARE)
+        return self.period_seconds and count / self.period_seconds
 
     @property
     def lacks_privacy_budget(self) -> bool:
@@ -156,7 +160,6 @@ class Invitations:
 
     def record_reports(self, reports: Sequence[ClientReport], now: float) -> list[str]:
         """Return the invited clients among those whose aggregator did not know of an invitation."""
-        required_count = count_required_clients(self.cohort_size)
         timeout_seconds = self.report_interval_seconds + self.stall_timeout_seconds / 2
         invited_ids = []
         for report in reports:
@@ -168,22 +171,26 @@ class Invitations:
             self._fleet.record_report(report, self._job.job_id, self.latest_version, now, self._job.guarantee)
             self._exhausted.record_client(client_id, not self._can_pay(check_in))
             self._refused.record_client(client_id, check_in.is_credential_refused)
-            if not check_in.is_available:
-                if client is not None and not client.has_delivered:
+            if not check_in.is_available or check_in.task_end_seconds == 0:
+                if (
+                    client is not None
+                    and not client.has_delivered
+                    and now < client.task_end - timeout_seconds
+                ):
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
                     self._excluded_until[client_id] = self.latest_version + _EXCLUSION_ROUNDS
                     if client_id not in self._reinstated_until:
                         self._interrupted_ids.add(client_id)
-                self.clients.pop(client_id, None)
-                self.withdrawn_ids |= {client_id} & self._member_ids
+                self.withdraw_client(client_id)
                 continue
             self.withdrawn_ids.discard(client_id)
-            if client is None and (report.is_inherited or self._try_invite_client(report, required_count)):
+            if client is None and (report.is_inherited or self._try_invite_client(report, now)):
                 client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now, now)
                 client.was_assigned = client_id in self._member_ids
                 client.failure_count = self._count_failures(client_id)
                 self._invitation_counts[client_id] += 1
                 self._supply_counts[client.failure_count] += 1
+                self._capacities[client.failure_count] += 1
             if client is not None:
                 client.token_id = report.token_id
                 client.record_report(check_in, now - report.age_seconds, timeout_seconds)
@@ -191,14 +198,9 @@ class Invitations:
                 invited_ids.append(client_id)
         return invited_ids
 
-    def release_client(self, client_id: str) -> None:
-        """End the invitation without a failure. The client keeps its open rounds, and gets no other."""
-        self.clients.pop(client_id, None)
-        self.released_ids |= {client_id} & self._member_ids
-
     def withdraw_client(self, client_id: str) -> None:
-        """Like `release_client`, for a client that will not deliver its open rounds."""
-        self.release_client(client_id)
+        """End the invitation without a failure. The client will not deliver its open rounds."""
+        self.clients.pop(client_id, None)
         self.withdrawn_ids |= {client_id} & self._member_ids
 
     def apply_revocations(self) -> bool:
@@ -242,10 +244,16 @@ class Invitations:
             self.clients[client_id].progress_at = now
         for client_id in self.clients.keys() & stalled_ids:
             self.clients[client_id].progress_at = -math.inf
+        for client in list(self.clients.values()):
+            if now > min(client.task_end, client.expected_until + _ABSENCE_ROUNDS * self.round_seconds):
+                self.withdraw_client(client.client_id)
+            elif self.min_task_end is None and client.task_end < math.inf:
+                # Round 1 takes the longest of several tasks, because nobody knows how long it will be.
+                client.capacity = 1 / _MAX_INVITATION_FACTOR
         self.readiness = readiness = self.classify_clients(patch_size_bytes, now)
         for client in readiness.ready:
             if client.client_id not in self._member_ids:
-                client.progress_at = now
+                client.progress_at = client.idle_at = now
         for client in readiness.stalled:
             if client.load_seconds is None and not client.was_assigned:
                 self._fleet.record_load_failure(client.client_id, client.token_id, self._job.job_id, now)
@@ -264,13 +272,15 @@ class Invitations:
             loading = self._exclude_overdue_clients(loading, now)
         self._supply_counts = Counter(client.failure_count for client in (*readiness.ready, *loading))
         self._supply_counts[0] += unreplaced_count
+        self._capacities = defaultdict(float, {0: unreplaced_count})
+        for client in (*readiness.ready, *loading):
+            self._capacities[client.failure_count] += client.capacity
+        missing_count = count_required_clients(self.cohort_size) - sum(self._capacities.values())
+        self._missing_count = max(self._missing_count, missing_count if self._member_ids else 0.0)
         if len(readiness.ready) > self._peak_ready_count:
             self._peak_ready_count, self._grown_at = len(readiness.ready), now
         if len(readiness.ready) < self._job.min_updates:
             self._short_at = now
-        for client in readiness.absent:
-            if now > client.expected_until + _ABSENCE_ROUNDS * self.round_seconds:
-                del self.clients[client.client_id]
 
     def choose_first_cohort(self, now: float) -> tuple[str, ...]:
         """Return no client while more are likely to become ready, or the budgets cannot finish the job."""
@@ -284,8 +294,10 @@ class Invitations:
             # Those that still load get as long again as the ready ones took, whatever they report.
             load_seconds = median([client.load_seconds or 0.0 for client in ready] or [0.0])
             settled_at = max(settled_at, self._short_at + max(load_seconds, self._load_seconds))
-        if len(ready) < (self._job.min_updates if now >= settled_at else self.cohort_size):
+        is_complete = sum(client.capacity for client in ready) >= self.cohort_size
+        if len(ready) < self._job.min_updates or not (is_complete or now >= settled_at):
             return ()
+        ready = sorted(ready, key=lambda client: -client.task_end)
         return tuple(client.client_id for client in ready[: self.cohort_size])
 
     def apply_record(
@@ -296,12 +308,12 @@ class Invitations:
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         self._oldest_member_ids = {client_id for cohort in job.cohorts[:1] for client_id in cohort.client_ids}
         self.withdrawn_ids &= self._member_ids
-        self.released_ids &= self._member_ids
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
         if has_new_round:
             self._exhausted = ClientCounter()
             self._invitation_counts.clear()
+            self._missing_count /= 2
             members = [self.clients[key] for key in job.cohorts[-1].client_ids if key in self.clients]
             # A client that is invited now would be ready too late for the last cohort.
             self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
@@ -354,9 +366,7 @@ class Invitations:
         """Of an uninvited client: its invitations since the latest version, or its earlier exclusion."""
         return max(self._invitation_counts[client_id], client_id in self._excluded_until)
 
-    def _try_invite_client(self, report: ClientReport, required_count: int) -> bool:
-        if report.client_id in self.released_ids:
-            return False
+    def _try_invite_client(self, report: ClientReport, now: float) -> bool:
         # A round that lacks clients takes even one whose budget ends with it.
         is_short = len(self.readiness.ready) < self._job.min_updates
         round_count = 1 if is_short else self._job.open_round_count + 1
@@ -365,7 +375,14 @@ class Invitations:
             return False
         # Clients that have failed more often keep no other out, however quickly they ask again.
         failure_count = self._count_failures(report.client_id)
-        if sum(count for key, count in self._supply_counts.items() if key <= failure_count) < required_count:
+        required_count = count_required_clients(self.cohort_size)
+        client_count, capacity = (
+            sum(count for key, count in counts.items() if key <= failure_count)
+            for counts in (self._supply_counts, self._capacities)
+        )
+        if get_task_end(report.check_in, now) < (self.min_task_end or now):
+            return client_count < self.cohort_size
+        if capacity < required_count - 0.5 and client_count < _MAX_INVITATION_FACTOR * required_count:
             return True
         if report.is_invited or report.client_id in self._excluded_until:
             return False

@@ -59,6 +59,8 @@ class FleetEstimate:
     """Counted updates / assignments in recent rounds."""
     delay_seconds: float = 0.0
     """As in PaceReport. It occupies neither the processor nor the link."""
+    has_standby_clients: bool = False
+    """A slow client can then skip a round, and so use the whole window of the next."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -117,7 +119,7 @@ def compute_min_cohort_size(job: JobDescriptor, delivery_share: float) -> int:
 
 
 def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
-    train_seconds = _compute_median(fleet.train_seconds)
+    train_seconds = compute_median(fleet.train_seconds)
     preferred_seconds = fleet.download_seconds + fleet.delay_seconds + fleet.preferred_upload_seconds
     # Without overlap no transfer is hidden, so the smallest width would always win.
     upload_seconds = fleet.min_upload_seconds if job.spec.overlap else fleet.preferred_upload_seconds
@@ -133,9 +135,12 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
     quantiles = np.maximum(_CANDIDATE_QUANTILES, 0.5 if len(required_seconds) == 3 else 0.0)
     periods = np.quantile(_clip_maximum(job, required_seconds), quantiles, method="lower")[:, np.newaxis]
     max_windows = window_periods * periods - fleet.commit_seconds
-    compute_seconds = np.minimum(periods / _PERIOD_FACTOR, max_windows - transfer_seconds)
+    compute_seconds = usable_seconds = np.minimum(periods / _PERIOD_FACTOR, max_windows - transfer_seconds)
+    if fleet.has_standby_clients:
+        # Its width lies between the smallest and the preferred one.
+        usable_seconds = np.maximum(compute_seconds, max_windows - (transfer_seconds + preferred_seconds) / 2)
     link_shares = np.minimum(periods / link_seconds, 1)
-    step_shares = -np.sort(-np.clip(compute_seconds / fleet.train_seconds, 0, 1) * link_shares)
+    step_shares = -np.sort(-np.clip(usable_seconds / fleet.train_seconds, 0, 1) * link_shares)
 
     works = _compute_counted_work(job, step_shares, job.max_cohort_size, fleet.delivery_share, 1.0)
     index = int(np.argmax((works * np.minimum(works / _LOW_WORK, 1)) ** _WORK_EXPONENT / periods[:, 0]))
@@ -168,7 +173,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         period_seconds=period_seconds,
         compute_seconds=float(np.median(compute_seconds[index])),
         window_seconds=window_seconds,
-        transfer_seconds=_compute_median(preferred_seconds),
+        transfer_seconds=compute_median(preferred_seconds),
         rates=fleet.rates,
         cohort_size=cohort_size,
         max_stripes=_count_releasable_stripes(job, fleet, period_seconds, cohort_size),
@@ -222,7 +227,7 @@ def _clip_maximum(job: JobDescriptor, seconds: Seconds) -> Seconds:
     return np.minimum(seconds, float(np.sort(seconds, axis=None)[-2:].min()))
 
 
-def _compute_median(seconds: Seconds) -> float:
+def compute_median(seconds: Seconds) -> float:
     """Of two values return the lower, because one client controls their mean."""
     return float(np.min(seconds) if np.size(seconds) == 2 else np.median(seconds))
 

@@ -6,15 +6,18 @@ never an update.
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
+from statistics import median
 from typing import Literal, NamedTuple
 
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
+from fedlap.coordinator.scheduling.forecast import USEFUL_FIT, Forecast, RoundSpan
 from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_min_cohort_size, plan_round
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
-from fedlap.coordinator.scheduling.selection import replace_members, select_cohort
+from fedlap.coordinator.scheduling.selection import can_afford, replace_members, select_cohort
 from fedlap.coordinator.scheduling.step_budget import choose_step_budget
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.job import JobDescriptor
@@ -31,6 +34,10 @@ _MAX_REFRESH_SECONDS = 5.0
 _MAX_MARGIN_PERIODS = 2
 # Bounds the leader's time in refreshes to about a tenth.
 _REFRESH_SECONDS_PER_CLIENT = 5e-5
+# A replacement is invited this multiple of the median catch-up before its round opens.
+_CATCH_UP_FACTOR = 1.5
+# An open round admits at least this share of a cohort at once, because each change wakes every client.
+_MIN_ADMISSION_SHARE = 0.03
 
 
 class CohortChange(NamedTuple):
@@ -48,6 +55,8 @@ class Scheduler:
         self.open_rounds: list[RoundMachine] = []
         self.plan: PeriodPlan | None = None
         """The plan of the newest open round that has one."""
+        self._next_plan: PeriodPlan | None = None
+        """That of the round which the next commit opens."""
         self.step_budgets: dict[int, int] = {}
         """By open round."""
         self._step_budget = (
@@ -61,7 +70,7 @@ class Scheduler:
         self._interrupted_at = now if job.history else -math.inf
         """The end of the latest failover, pause or outage."""
         self._previous_end = -math.inf
-        self._started_at = self._next_refresh_at = now
+        self._started_at = self._next_refresh_at = self._next_admission_at = now
         self._lacks_members = False
         """Fewer than min_updates members of the oldest open round have delivered or can deliver."""
         if job.latest_version >= max(job.resumed_version, 1) and descriptor.spec.overlap:
@@ -98,7 +107,7 @@ class Scheduler:
         elif (action := self.open_rounds[0].decide_action(now)) == "refill":
             change = self._plan_refill(now)
         elif action == "wait":
-            change = self._plan_second_cohort()
+            change = self._plan_admission(now)
         else:
             return action
         return change if change.cohorts else "wait"
@@ -136,6 +145,7 @@ class Scheduler:
             _REFRESH_SECONDS_PER_CLIENT * len(invitations.clients),
         )
         has_changed = self._update_deadlines(now)
+        self._update_capacities(now)
         # A client that holds up one round makes no progress by delivering the next.
         delivered_ids: set[str] = set()
         for open_round in reversed(self.open_rounds):
@@ -169,10 +179,12 @@ class Scheduler:
         readiness = self.invitations.classify_clients(self.estimator.patch_size_bytes, now)
         invitations = self.invitations
         supply = invitations.supply if invitations.is_budget_limited else None
-        previous_ids = [key for key in newest.client_ids if key not in invitations.released_ids]
+        previous_ids = [key for key in newest.client_ids if key not in invitations.withdrawn_ids]
+        fits = self._compute_fits(self._predict_next_span(now), self.open_rounds)
         client_ids, released_ids = select_cohort(
-            job, readiness, newest.number + 1, previous_ids, invitations.cohort_size, supply
+            job, readiness.ready, fits, newest.number + 1, previous_ids, invitations.cohort_size, supply
         )
+        client_ids = client_ids or newest.client_ids
         if newest.number + 1 == job.spec.rounds:
             released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)
         return CohortChange((Cohort(newest.number + 1, client_ids),), tuple(released_ids))
@@ -183,6 +195,9 @@ class Scheduler:
         """Follow the committed record. `step_counts` are those of the round that it closes, if any."""
         self.estimator.record_history(job.history[-_HISTORY_ROUNDS:])
         if self.open_rounds and self.open_rounds[0].number <= job.latest_version:
+            forecast = self._create_forecast(self.open_rounds[:1])
+            for client, idle_at in zip(forecast.clients, forecast.idle_times.tolist(), strict=True):
+                client.idle_at = min(idle_at, now)
             self._close_round(self.open_rounds.pop(0), step_counts, now)
         new_cohorts = job.cohorts[len(self.open_rounds) :]
         self.open_rounds += [self._create_round(job, cohort.round, now) for cohort in new_cohorts]
@@ -222,17 +237,77 @@ class Scheduler:
         if client_ids := self.invitations.choose_first_cohort(now):
             self._update_cohort_limit()
             client_ids = client_ids[: self._cohort_limit]
-        numbers = range(1, min(job.open_round_count, job.spec.rounds) + 1)
-        return CohortChange(tuple(Cohort(number, client_ids) for number in numbers if client_ids))
+        # Clients with a task end are admitted to round 2 once the period is known.
+        clients = self.invitations.clients
+        second_ids = tuple(key for key in client_ids if clients[key].task_end == math.inf) or client_ids[:1]
+        cohorts = (Cohort(1, client_ids), Cohort(2, second_ids)) if client_ids else ()
+        return CohortChange(cohorts[: min(job.open_round_count, job.spec.rounds)])
 
-    def _plan_second_cohort(self) -> CohortChange:
-        """Enlarge the cohort of round 2, in one step, if the first plan needs more than the guess."""
+    def _plan_admission(self, now: float) -> CohortChange:
+        """Fill the newest cohort with clients that have become ready, and have time for it."""
         newest, cohort_size = self.open_rounds[-1], min(self.invitations.cohort_size, self._cohort_limit)
-        is_open = self.open_rounds[0].number == 1 and newest.number == 2
-        if is_open and len(newest.client_ids) < cohort_size <= len(self.invitations.readiness.ready):
-            client_ids = replace_members(newest.client_ids, (), self._list_ready_ids(), cohort_size)
-            return CohortChange((Cohort(2, client_ids),))
-        return CohortChange()
+        if (
+            len(newest.client_ids) >= (1 - _MIN_ADMISSION_SHARE) * cohort_size
+            or now < self._next_admission_at
+            or not newest.plan
+        ):
+            return CohortChange()
+        self._next_admission_at = now + newest.plan.period_seconds / _REFRESHES_PER_ROUND
+        fits = self._compute_fits(_get_span(newest), self.open_rounds[:-1])
+        job, clients = self.descriptor, self.invitations.clients
+        numbers = [item.number for item in self.open_rounds]
+        ready_ids = [
+            key
+            for key in self._list_ready_ids()
+            if fits[key] >= USEFUL_FIT and can_afford(job, clients[key].report, numbers)
+        ]
+        client_ids = replace_members(newest.client_ids, (), ready_ids, cohort_size)
+        is_useful = len(client_ids) - len(newest.client_ids) >= _MIN_ADMISSION_SHARE * cohort_size
+        return CohortChange((Cohort(newest.number, client_ids),) * is_useful)
+
+    def _create_forecast(self, rounds: Sequence[RoundMachine]) -> Forecast:
+        """Return the forecast of the invited clients after `rounds`."""
+        clients = list(self.invitations.clients.values())
+        forecast = Forecast(clients, self.estimator.estimate_clients(clients, self.open_rounds[-1].block))
+        for item in rounds:
+            if span := _get_span(item):
+                forecast.add_round(span, item.client_ids)
+        return forecast
+
+    def _compute_fits(
+        self, span: RoundSpan | None, earlier_rounds: Sequence[RoundMachine]
+    ) -> dict[str, float]:
+        clients = self.invitations.clients
+        if span is None:
+            return dict.fromkeys(clients, 1.0)
+        return dict(
+            zip(clients, self._create_forecast(earlier_rounds).compute_fits(span).tolist(), strict=True)
+        )
+
+    def _predict_next_span(self, opened_at: float) -> RoundSpan | None:
+        if (plan := self._next_plan) is None:
+            return None
+        return RoundSpan(opened_at, plan.predict_end(self.open_rounds[-1].deadline or 0.0, opened_at), plan)
+
+    def _update_capacities(self, now: float) -> None:
+        """Judge the clients by the first round for which a replacement could still catch up."""
+        if not self.open_rounds or self._next_plan is None:
+            return
+        invitations, oldest = self.invitations, self.open_rounds[0]
+        period_seconds, delay_seconds, opened_at = self._next_plan.period_seconds, 0.0, now
+        if oldest.phase != "extended":
+            opened_at = max((oldest.deadline or now) + self.estimator.commit_seconds, now)
+            load_seconds = median(
+                [client.load_seconds or 0.0 for client in invitations.readiness.ready] or [0]
+            )
+            ready_at = now + _CATCH_UP_FACTOR * load_seconds + self._next_plan.margin_seconds
+            delay_seconds = max(math.ceil((ready_at - opened_at) / period_seconds), 0) * period_seconds
+        if span := self._predict_next_span(opened_at):
+            forecast = self._create_forecast(self.open_rounds)
+            capacities = forecast.compute_capacities(span, delay_seconds).tolist()
+            for client, capacity in zip(forecast.clients, capacities, strict=True):
+                client.capacity = capacity
+            invitations.min_task_end = span.min_task_end + delay_seconds
 
     def _plan_refill(self, now: float) -> CohortChange:
         """Give the oldest open round other clients, and the next one too, which has lost the same ones."""
@@ -292,9 +367,8 @@ class Scheduler:
             self.estimator.fit_reports(clients, round_numbers, now)
         for open_round in self.open_rounds:
             share = self.step_budgets[open_round.number] / self.descriptor.spec.local_steps
-            if fleet := self.estimator.estimate_fleet(clients, open_round.block, share):
-                plan = plan_round(self.descriptor, fleet)
-                hidden_seconds = plan.transfer_seconds + fleet.commit_seconds + plan.margin_seconds
+            if plan := self._plan_round(open_round.number, share):
+                hidden_seconds = plan.transfer_seconds + self.estimator.commit_seconds + plan.margin_seconds
                 self._min_budget_share = share * hidden_seconds / plan.train_seconds
                 if open_round is self.open_rounds[0]:
                     previous_end = min(previous_end, now + _MAX_MARGIN_PERIODS * plan.period_seconds)
@@ -308,4 +382,21 @@ class Scheduler:
                 break
             predicted_end = open_round.plan.predict_end(previous_end, open_round.opened_at)
             previous_end = min(open_round.deadline, predicted_end)
+        if self.open_rounds and self.open_rounds[-1].plan:
+            number = min(self.open_rounds[-1].number + 1, self.descriptor.spec.rounds)
+            self._next_plan = self._plan_round(number, share) or self._next_plan
         return has_changed
+
+    def _plan_round(self, number: int, budget_share: float) -> PeriodPlan | None:
+        job, invitations = self.descriptor, self.invitations
+        clients, block = invitations.clients, job.get_block(number)
+        # Slow clients skip rounds, so they are more common among the invited clients than in a cohort.
+        members = [clients[key] for key in self.open_rounds[-1].client_ids if key in clients]
+        fleet = self.estimator.estimate_fleet(members, block, budget_share)
+        fleet = fleet or self.estimator.estimate_fleet(clients.values(), block, budget_share)
+        has_standby_clients = len(invitations.readiness.ready) > invitations.cohort_size
+        return fleet and plan_round(job, replace(fleet, has_standby_clients=has_standby_clients))
+
+
+def _get_span(item: RoundMachine) -> RoundSpan | None:
+    return RoundSpan(item.opened_at, item.deadline, item.plan) if item.plan and item.deadline else None

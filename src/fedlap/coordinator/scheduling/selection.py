@@ -5,7 +5,7 @@ have contributed most are released. One budget bounds the catch-up traffic.
 """
 
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from statistics import median
 
 from fedlap.aggregation.tenure import (
@@ -14,17 +14,19 @@ from fedlap.aggregation.tenure import (
     compute_tenure,
 )
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
-from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient
+from fedlap.coordinator.scheduling.client_registry import InvitedClient
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 
 _SATURATED_BUDGET_CUT = 0.8
 # Ready clients beyond the cohort, which replace dropouts at once.
 _STANDBY_SHARE = 0.05
-# A client that trains r times as long as the median one is released after 1 / r ** this of its rounds.
-_SLOWNESS_EXPONENT = 3.0
-# So even the slowest client contributes to 40% as many rounds as a fast one.
-_MAX_SLOWNESS_PENALTY = 2.5
+# A member keeps its assignment if it loses less than this share of its steps.
+_FIT_TOLERANCE = 0.03
+# Below this fit a client ranks last, whatever its budget and the others' failures.
+_POOR_FIT = 0.5
+# A smaller share of a round is not worth its privacy cost.
+_MIN_FIT = 0.2
 _MAX_BUDGET_LEAD_ROUNDS = 4
 # The lead is budget that the last rounds cannot use, so it falls by one per this many of them.
 _ROUNDS_PER_LEAD_ROUND = 4
@@ -81,7 +83,8 @@ def count_required_clients(cohort_size: int) -> int:
 
 def select_cohort(
     job: JobDescriptor,
-    readiness: ClientReadiness,
+    ready: Sequence[InvitedClient],
+    fits: Mapping[str, float],
     number: int,
     previous_ids: Sequence[str],
     cohort_size: int,
@@ -92,33 +95,41 @@ def select_cohort(
     With `supply`, the most budget ranks first: the last rounds need min_updates clients that have some left.
     """
     member_ids = set(previous_ids)
-    median_offset = median(
-        [client.offset for client in readiness.ready if client.offset is not None] or [0.0]
-    )
 
     def rank_client(client: InvitedClient) -> tuple[bool, float]:
         if supply is not None:
             lead_rounds = (compute_budget_lead(job, number) - 1) * (client.client_id in member_ids)
             return False, -supply.get_affordable_count(client.report) - lead_rounds
-        slowness = 0.0 if client.offset is None else max(client.offset - median_offset, 0.0)
-        penalty = min(math.exp(_SLOWNESS_EXPONENT * slowness), _MAX_SLOWNESS_PENALTY)
-        return client.was_assigned, client.report.contributed_rounds * penalty
+        return client.was_assigned, client.report.contributed_rounds
 
     def is_eligible(client: InvitedClient) -> bool:
         return can_afford(job, client.report, range(number - (client.client_id in member_ids), number + 1))
 
     # A client that never delivers has the fewest contributions, so failure_count takes precedence.
-    retained = sorted(
-        filter(is_eligible, readiness.ready), key=lambda client: (client.failure_count, rank_client(client))
-    )[: count_required_clients(cohort_size)]
-    # A member that swapped with a standby client would lose its provisional block.
-    if supply is None:
-        retained.sort(key=lambda client: client.was_assigned and client.client_id not in member_ids)
-    retained_ids = [client.client_id for client in retained]
-    ready_ids = {client.client_id for client in readiness.ready}
-    # An otherwise unused assignment costs nothing, and a member that is away may be back in time for it.
-    client_ids = (*retained_ids, *(client_id for client_id in previous_ids if client_id not in ready_ids))
-    return client_ids[:cohort_size] or tuple(previous_ids), ready_ids.difference(retained_ids)
+    ranked = sorted(
+        filter(is_eligible, ready), key=lambda client: (client.failure_count, rank_client(client))
+    )
+    retained, missing_count = [], float(count_required_clients(cohort_size))
+    for client in ranked:
+        if missing_count > 0 or client.capacity == 0:
+            retained.append(client)
+            missing_count -= client.capacity
+
+    def rank_retained_client(client: InvitedClient) -> tuple[float, ...]:
+        fit = min(fits.get(client.client_id, 1.0), _POOR_FIT if supply else 1 - _FIT_TOLERANCE)
+        # A member that swapped with a standby client would lose its provisional block.
+        is_standby = supply is None and client.was_assigned and client.client_id not in member_ids
+        return fit < _POOR_FIT, client.failure_count, -fit, client.capacity > 0, is_standby
+
+    useful = (client for client in retained if fits.get(client.client_id, 1.0) > _MIN_FIT)
+    ready_ids = {client.client_id for client in ready}
+    client_ids = (
+        *(client.client_id for client in sorted(useful, key=rank_retained_client)),
+        # An otherwise unused assignment costs nothing, and a member that is away may be back in time for it.
+        *(client_id for client_id in previous_ids if client_id not in ready_ids),
+    )[:cohort_size]
+    kept_ids = {client.client_id for client in retained if client.capacity}.union(client_ids)
+    return client_ids, ready_ids - kept_ids
 
 
 def replace_members(
