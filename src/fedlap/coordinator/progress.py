@@ -17,8 +17,8 @@ _OVERDUE_MARGIN_SECONDS = 5.0
 # Before the first commit, clients that are at work also get time to download and load the model.
 _LOAD_SECONDS = 120.0
 _DOWNLOAD_BYTES_PER_SECOND = 1e6
-_NORMAL_CODES = ("starting", "measuring", "training", "uploading", "sealing")
-_CLIENT_CODES = ("waiting_for_clients", "below_min_updates", "measuring", "training")
+_NORMAL_CODES = ("starting", "measuring", "training", "small_cohort", "uploading", "sealing")
+_CLIENT_CODES = ("waiting_for_clients", "below_min_updates", "measuring", "training", "small_cohort")
 
 TimedRound = tuple[float, float | None]
 """A round's period and its training time, in seconds."""

@@ -8,7 +8,7 @@ from fedlap.protocol.operator_messages import JobStatus
 from fedlap.protocol.privacy import PLAIN_PRIVACY
 
 _OUTAGE_CODES = ("no_aggregator", "no_key_holder", "aggregators_full")
-_DELIVERY_CODES = ("below_min_updates", "training", "uploading")
+_DELIVERY_CODES = ("below_min_updates", "training", "small_cohort", "uploading")
 _DEFAULT_FIX = "Check the logs of the leader and the aggregators; see docs/runbook.md#a-round-stays-open."
 _REFUSAL_FIX = (
     "Clients are in contact, but do not deliver. Check their logs, and the aggregators' for refused uploads; "

@@ -12,6 +12,8 @@ import numpy as np
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
 from fedlap.coordinator.scheduling.planner import FleetEstimate, PeriodPlan, Seconds
 
+MIN_FIT = 0.2
+"""A smaller share of a round is not worth its privacy cost."""
 USEFUL_FIT = 0.8
 """A client whose task leaves it less of a round is replaced ahead."""
 
@@ -20,9 +22,6 @@ class RoundSpan(NamedTuple):
     opened_at: float
     deadline: float
     plan: PeriodPlan
-
-    def delay_span(self, seconds: float) -> "RoundSpan":
-        return RoundSpan(self.opened_at + seconds, self.deadline + seconds, self.plan)
 
     @property
     def min_task_end(self) -> float:

@@ -187,7 +187,7 @@ class Invitations:
             if client is None and (report.is_inherited or self._try_invite_client(report, now)):
                 client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now, now)
                 client.was_assigned = client_id in self._member_ids
-                client.failure_count = self._count_failures(client_id)
+                client.failure_count = self._count_failures(report)
                 self._invitation_counts[client_id] += 1
                 self._supply_counts[client.failure_count] += 1
                 self._capacities[client.failure_count] += 1
@@ -362,9 +362,10 @@ class Invitations:
         """Return whether the client can afford the oldest open round."""
         return can_afford(self._job, check_in, [min(self.latest_version + 1, self._job.spec.rounds)])
 
-    def _count_failures(self, client_id: str) -> int:
-        """Of an uninvited client: its invitations since the latest version, or its earlier exclusion."""
-        return max(self._invitation_counts[client_id], client_id in self._excluded_until)
+    def _count_failures(self, report: ClientReport) -> int:
+        """Of an uninvited client: its invitations since the latest version, or an exclusion or a refusal."""
+        has_failed = report.client_id in self._excluded_until or report.check_in.is_credential_refused
+        return max(self._invitation_counts[report.client_id], has_failed)
 
     def _try_invite_client(self, report: ClientReport, now: float) -> bool:
         # A round that lacks clients takes even one whose budget ends with it.
@@ -374,7 +375,7 @@ class Invitations:
         if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
             return False
         # Clients that have failed more often keep no other out, however quickly they ask again.
-        failure_count = self._count_failures(report.client_id)
+        failure_count = self._count_failures(report)
         required_count = count_required_clients(self.cohort_size)
         client_count, capacity = (
             sum(count for key, count in counts.items() if key <= failure_count)

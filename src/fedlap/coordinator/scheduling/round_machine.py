@@ -23,7 +23,7 @@ from typing import Literal, NamedTuple
 from fedlap.coordinator.scheduling.member_timeouts import MemberTimeouts
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS, PeriodPlan, compute_stall_timeout
 from fedlap.coordinator.scheduling.resends import ResendWindow
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import MAX_SELECTION_FACTOR, JobDescriptor
 
 # The grace, in periods, is this multiple of the share of clients_per_round that may still arrive.
 _GRACE_FACTOR = 3.0
@@ -216,6 +216,12 @@ class RoundMachine:
             key=lambda key: (key in self._clients.active_ids, self._is_exposing and key in delivered_ids),
         )
 
+    def count_missing_members(self, now: float) -> int:
+        """Return how many further members it needs for min_updates, with a margin for their dropouts."""
+        return math.ceil(MAX_SELECTION_FACTOR * self._count_required_updates()) - self._count_viable_members(
+            now
+        )
+
     def handle_event(self, event: Event, now: float) -> None:
         match event:
             case CohortRecorded(client_ids) if client_ids != self.client_ids:
@@ -349,10 +355,7 @@ class RoundMachine:
             return "wait"
         stall_timeout_seconds = compute_stall_timeout(self._period_seconds)
         self._next_refill_at = now + stall_timeout_seconds / 4
-        # Uploads in progress do not count, because that of a client which lost its network stays open.
-        viable_ids = self.progress.delivered_ids | (self._clients.active_ids & set(self.client_ids))
-        viable_count = len(viable_ids - self._uncounted_ids - set(self.list_replaceable_ids(now)))
-        is_viable = viable_count >= self._count_required_updates()
+        is_viable = self._count_viable_members(now) >= self._count_required_updates()
         if is_viable and self._count_extensions(now) < _CONSTANT_EXTENSIONS:
             self._viable_at = now
         return "refill" if now >= self._viable_at + stall_timeout_seconds else "wait"
@@ -438,6 +441,11 @@ class RoundMachine:
 
     def _count_required_updates(self) -> int:
         return max(self._job.min_updates, self._count_updates() + 1 if self._is_exposing else 0)
+
+    def _count_viable_members(self, now: float) -> int:
+        """Uploads in progress do not count, because that of a client which lost its network stays open."""
+        viable_ids = self.progress.delivered_ids | (self._clients.active_ids & set(self.client_ids))
+        return len(viable_ids - self._uncounted_ids - set(self.list_replaceable_ids(now)))
 
     def _count_updates(self) -> int:
         return len(self.progress.delivered_ids) - len(self._uncounted_ids & self.progress.delivered_ids)

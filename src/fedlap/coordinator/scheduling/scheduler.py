@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
-from fedlap.coordinator.scheduling.forecast import USEFUL_FIT, Forecast, RoundSpan
+from fedlap.coordinator.scheduling.forecast import MIN_FIT, USEFUL_FIT, Forecast, RoundSpan
 from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_min_cohort_size, plan_round
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
@@ -85,6 +85,13 @@ class Scheduler:
             code, message = self.open_rounds[0].reason
             # A round whose members have left or cannot pay gets no report of a pace, and so no deadline.
             is_blocked = code == "measuring" and (self._lacks_members or invitations.lacks_privacy_budget)
+            if code == "training" and self._is_fleet_scarce():
+                return Reason(
+                    "small_cohort",
+                    f"{message}; too few clients are available for clients_per_round = "
+                    f"{self.descriptor.spec.clients_per_round}, so the job continues with smaller cohorts, "
+                    f"and waits only below min_updates = {self.descriptor.min_updates}",
+                )
             if code != "below_min_updates" and not is_blocked:
                 return Reason(code, message)
             code, message = "below_min_updates", f"{message}; {invitations.describe_readiness()}"
@@ -218,6 +225,10 @@ class Scheduler:
             reasons += (f"the privacy budgets of the clients limit the cohort to {cohort_size}",)
         return reasons
 
+    def _is_fleet_scarce(self) -> bool:
+        client_count = max(len(self.open_rounds[0].client_ids), len(self.invitations.readiness.ready))
+        return client_count < min(self.descriptor.spec.clients_per_round, self._cohort_limit)
+
     def _update_cohort_limit(self) -> None:
         job, invitations = self.descriptor, self.invitations
         open_cohorts = [Cohort(item.number, item.client_ids) for item in self.open_rounds]
@@ -253,14 +264,7 @@ class Scheduler:
         ):
             return CohortChange()
         self._next_admission_at = now + newest.plan.period_seconds / _REFRESHES_PER_ROUND
-        fits = self._compute_fits(_get_span(newest), self.open_rounds[:-1])
-        job, clients = self.descriptor, self.invitations.clients
-        numbers = [item.number for item in self.open_rounds]
-        ready_ids = [
-            key
-            for key in self._list_ready_ids()
-            if fits[key] >= USEFUL_FIT and can_afford(job, clients[key].report, numbers)
-        ]
+        ready_ids = self._list_candidate_ids(newest, _get_span(newest), self.open_rounds[:-1], USEFUL_FIT)
         client_ids = replace_members(newest.client_ids, (), ready_ids, cohort_size)
         is_useful = len(client_ids) - len(newest.client_ids) >= _MIN_ADMISSION_SHARE * cohort_size
         return CohortChange((Cohort(newest.number, client_ids),) * is_useful)
@@ -311,7 +315,12 @@ class Scheduler:
 
     def _plan_refill(self, now: float) -> CohortChange:
         """Give the oldest open round other clients, and the next one too, which has lost the same ones."""
-        replaceable_ids, ready_ids = self.open_rounds[0].list_replaceable_ids(now), self._list_ready_ids()
+        oldest, max_size = self.open_rounds[0], self.descriptor.max_cohort_size
+        span = oldest.plan and RoundSpan(now, now + oldest.plan.window_seconds, oldest.plan)
+        ready_ids = self._list_candidate_ids(oldest, span, (), MIN_FIT)
+        # Only replacements give a round more than max_size clients in total, so it gets as few as it needs.
+        replacement_count = oldest.count_missing_members(now) - (max_size - len(oldest.client_ids))
+        replaceable_ids = oldest.list_replaceable_ids(now)[: max(replacement_count, 0)]
         cohorts, replaced_ids = [], set[str]()
         for item in self.open_rounds:
             removable_ids = [
@@ -319,17 +328,29 @@ class Scheduler:
                 for client_id in replaceable_ids
                 if item is self.open_rounds[0] or client_id not in item.progress.delivered_ids
             ]
-            client_ids = replace_members(
-                item.client_ids, removable_ids, ready_ids, self.descriptor.max_cohort_size
-            )
+            client_ids = replace_members(item.client_ids, removable_ids, ready_ids, max_size)
             if client_ids != item.client_ids:
                 cohorts.append(Cohort(item.number, client_ids))
                 replaced_ids.update(set(item.client_ids).difference(client_ids))
         return CohortChange(tuple(cohorts), tuple(replaced_ids))
 
-    def _list_ready_ids(self) -> list[str]:
-        ready = sorted(self.invitations.readiness.ready, key=lambda client: client.failure_count)
-        return [client.client_id for client in ready if client.client_id in self.invitations.clients]
+    def _list_candidate_ids(
+        self,
+        item: RoundMachine,
+        span: RoundSpan | None,
+        earlier_rounds: Sequence[RoundMachine],
+        min_fit: float,
+    ) -> list[str]:
+        """Return the ready clients that have the time and the budget for the round `item`, best first."""
+        fits = self._compute_fits(span, earlier_rounds)
+        candidates = [
+            client
+            for client in self.invitations.readiness.ready
+            if fits.get(client.client_id, 0.0) >= min_fit
+            and can_afford(self.descriptor, client.report, [item.number])
+        ]
+        candidates.sort(key=lambda client: (client.failure_count, -fits[client.client_id]))
+        return [client.client_id for client in candidates]
 
     def _create_round(self, job: JobRecord, number: int, now: float) -> RoundMachine:
         opened_at = now

@@ -15,6 +15,7 @@ from fedlap.aggregation.tenure import (
 )
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.scheduling.forecast import MIN_FIT
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 
@@ -25,8 +26,6 @@ _STANDBY_SHARE = 0.05
 _FIT_TOLERANCE = 0.03
 # Below this fit a client ranks last, whatever its budget and the others' failures.
 _POOR_FIT = 0.5
-# A smaller share of a round is not worth its privacy cost.
-_MIN_FIT = 0.2
 _MAX_BUDGET_LEAD_ROUNDS = 4
 # The lead is budget that the last rounds cannot use, so it falls by one per this many of them.
 _ROUNDS_PER_LEAD_ROUND = 4
@@ -121,7 +120,7 @@ def select_cohort(
         is_standby = supply is None and client.was_assigned and client.client_id not in member_ids
         return fit < _POOR_FIT, client.failure_count, -fit, client.capacity > 0, is_standby
 
-    useful = (client for client in retained if fits.get(client.client_id, 1.0) > _MIN_FIT)
+    useful = (client for client in retained if fits.get(client.client_id, 1.0) >= MIN_FIT)
     ready_ids = {client.client_id for client in ready}
     client_ids = (
         *(client.client_id for client in sorted(useful, key=rank_retained_client)),
