@@ -55,7 +55,7 @@ class Forecast:
         """Return the share of the rounds that each client can serve, from `delay_seconds` after `span`."""
         seconds = self._compute_seconds(span, self.idle_times, self._task_ends - delay_seconds)
         is_useful = seconds >= USEFUL_FIT * self._compute_seconds(span, self.idle_times)
-        return is_useful * np.minimum(self._divide_seconds(span.plan.period_seconds, span), 1.0)
+        return np.where(is_useful, np.minimum(self._divide_seconds(span.plan.period_seconds, span), 1), 0.0)
 
     def _divide_seconds(self, seconds: Seconds | float, span: RoundSpan) -> Seconds:
         """A client whose link leaves no time for a step has nothing to lose."""

@@ -316,7 +316,7 @@ class Scheduler:
     def _plan_refill(self, now: float) -> CohortChange:
         """Give the oldest open round other clients, and the next one too, which has lost the same ones."""
         oldest, max_size = self.open_rounds[0], self.descriptor.max_cohort_size
-        span = oldest.plan and RoundSpan(now, now + oldest.plan.window_seconds, oldest.plan)
+        span = RoundSpan(now, now + oldest.plan.window_seconds, oldest.plan) if oldest.plan else None
         ready_ids = self._list_candidate_ids(oldest, span, (), MIN_FIT)
         # Only replacements give a round more than max_size clients in total, so it gets as few as it needs.
         replacement_count = oldest.count_missing_members(now) - (max_size - len(oldest.client_ids))
@@ -416,7 +416,7 @@ class Scheduler:
         fleet = self.estimator.estimate_fleet(members, block, budget_share)
         fleet = fleet or self.estimator.estimate_fleet(clients.values(), block, budget_share)
         has_standby_clients = len(invitations.readiness.ready) > invitations.cohort_size
-        return fleet and plan_round(job, replace(fleet, has_standby_clients=has_standby_clients))
+        return plan_round(job, replace(fleet, has_standby_clients=has_standby_clients)) if fleet else None
 
 
 def _get_span(item: RoundMachine) -> RoundSpan | None:

@@ -34,7 +34,6 @@ class Figures:
         self.steps_by_client.update(step_counts)
         self.best_steps += sum(sorted(step_counts.values(), reverse=True)[:clients_per_round])
         self.update_counts.append(len(step_counts))
-        self.max_cohort_size = max(self.max_cohort_size, summary.assigned_count)
 
     @staticmethod
     def get_median_rate(clients: Mapping[str, "Client"]) -> float:

@@ -51,6 +51,8 @@ class Assumptions:
 class RoundTerms:
     block: int
     client_ids: set[str] = field(default_factory=set)
+    assigned_ids: frozenset[str] = frozenset()
+    """Includes the members that were replaced."""
     deadline: float = math.inf
     transfer_seconds: float | None = None
     max_stripes: int | None = None
@@ -182,6 +184,8 @@ class Service:
             terms.transfer_seconds = open_round.transfer_seconds
             terms.max_stripes = open_round.plan.max_stripes if open_round.plan else None
             invited_ids |= terms.client_ids
+            terms.assigned_ids |= terms.client_ids
+            self.figures.max_cohort_size = max(self.figures.max_cohort_size, len(terms.assigned_ids))
         self.rounds, self.fleet_rates = rounds, scheduler.plan.rates if scheduler.plan else None
         for client in list(self.connected.values()):
             if client.client_id in invited_ids:
