@@ -17,6 +17,7 @@ from fedlap.protocol.wording import format_count
 # With 1.96, the lower bound of a rare attribute is too high in over 3% of the samples.
 _DEVIATION_COUNT = 2.1
 _MAX_LISTED_COUNT = 8
+_MAX_VALUE_COUNT = 64
 
 
 def estimate_count_range(match_count: int, sample_size: int, fleet_size: int) -> tuple[int, int]:
@@ -35,11 +36,12 @@ def estimate_count_range(match_count: int, sample_size: int, fleet_size: int) ->
 
 
 def count_eligible_clients(
-    sample: FleetSample, eligibility: Mapping[str, Condition], enrolled_count: int = 0
+    sample: FleetSample, eligibility: Mapping[str, Condition], enrolled_count: int = 0, by: str | None = None
 ) -> EligibleClients:
     """The enrolled clients that have not checked in are assumed to be like the others."""
     attributes = [client.attributes for client in sample.present.values.values()]
-    match_count = sum(is_eligible(eligibility, item) for item in attributes)
+    matches = [item for item in attributes if is_eligible(eligibility, item)]
+    match_count, group_counts = len(matches), Counter(item[by] for item in matches if by in item)
     fleet_size = max(sample.present.estimate_count(), enrolled_count)
     unmet_conditions = []
     for name, condition in eligibility.items() if attributes and not match_count else ():
@@ -53,10 +55,12 @@ def count_eligible_clients(
         count=round(fleet_size * match_count / max(len(attributes), 1)),
         min_count=min_count,
         max_count=max_count,
+        checked_in_count=match_count * sample.present.weight,
         fleet_size=fleet_size,
         sample_size=len(attributes),
         is_sample_complete=sample.present.weight == 1,
         unmet_conditions=tuple(unmet_conditions),
+        values=tuple(value for value, _ in group_counts.most_common(_MAX_VALUE_COUNT)),
     )
 
 

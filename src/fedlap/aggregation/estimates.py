@@ -27,7 +27,7 @@ _MIN_RELATIVE_DEVIATION = 2**-7
 _PRIOR_DEVIATION_NATS = 0.125
 
 
-def _compute_interval_factor(degrees_of_freedom: float) -> float:
+def compute_interval_factor(degrees_of_freedom: float) -> float:
     """Approximate the 97.5% quantile of Student's t distribution, to 2%."""
     return 1.96 + 2.4 / degrees_of_freedom + 3 / degrees_of_freedom**2 + 5.35 / degrees_of_freedom**4
 
@@ -68,7 +68,7 @@ class PooledStatistics:
         client_count = median(count for _, count in sets) / len(self.rounds)
         variance = median(self._estimate_variance(sums, _MIN_RELATIVE_DEVIATION) for sums, _ in sets)
         error = math.hypot(mean.error, self._median_factor * math.sqrt(variance / client_count))
-        factor = _compute_interval_factor(math.inf if self._has_noise else max(client_count - 1, 1))
+        factor = compute_interval_factor(math.inf if self._has_noise else max(client_count - 1, 1))
         return Gain(
             version=last.candidate_version,
             first_version=first.candidate_version,

@@ -14,6 +14,7 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
 from fedlap.protocol.privacy import (
     DEFAULT_EPSILON,
+    DEFAULT_EVALUATION_EPSILON,
     DEFAULT_MIN_SUM_SIZE,
     MAX_EVALUATION_SET_COUNT,
     OPERATOR_KEYS_WARNING,
@@ -69,7 +70,8 @@ def add_masking(
     max_epsilon = (
         DEFAULT_EPSILON if policy.min_noise and policy.job_epsilon == math.inf else policy.job_epsilon
     )
-    epsilon = float(spec.privacy_epsilon or max_epsilon)
+    is_small = spec.kind == "evaluation" and DEFAULT_EVALUATION_EPSILON < max_epsilon < math.inf
+    epsilon = float(spec.privacy_epsilon or (DEFAULT_EVALUATION_EPSILON if is_small else max_epsilon))
     if epsilon > policy.job_epsilon or (policy.min_noise and epsilon == math.inf):
         raise InvalidInputError(
             f"privacy_epsilon = {epsilon:g} is weaker than the key holders' policy: use at most "
@@ -101,6 +103,9 @@ def _plan_evaluation(job: JobDescriptor) -> JobDescriptor:
     if masking.guarantee:
         can_split = masking.guarantee.fleet_size >= MAX_EVALUATION_SET_COUNT * masking.min_sum_size
         masking = replace(masking, gain_clip=tuning.choose_gain_clip(job))
+    if job.spec.kind == "evaluation":
+        can_split = job.min_updates >= (MAX_EVALUATION_SET_COUNT + 1) * masking.min_sum_size
+    masking = replace(masking, gain_clip=job.spec.gain_clip or masking.gain_clip)
     if can_split and cohort_size >= _MIN_SPLIT_COHORT_SIZE:
         masking = replace(masking, evaluation_set_count=MAX_EVALUATION_SET_COUNT)
     return replace(job, masking=masking)
@@ -118,7 +123,9 @@ def _plan_ring(
     spec, parameter_count = job.spec, max(block.parameter_count for block in job.layout.blocks)
     mean_norm, correlation = (guarantee.mean_norm, guarantee.noise_correlation) if guarantee else (1.0, 0.0)
     noise = tuning.estimate_relative_noise(job, noise_multiplier / mean_norm, correlation)
-    if spec.upload_bits == "auto":
+    if spec.kind == "evaluation":
+        stripe_count = min(math.ceil(STRIPE_COUNT * _MIN_TRAINED_VALUES / parameter_count), STRIPE_COUNT)
+    elif spec.upload_bits == "auto":
         share = max(tuning.choose_trained_share(job, noise), _MIN_TRAINED_VALUES / parameter_count)
         stripe_count = min(round(STRIPE_COUNT * share), STRIPE_COUNT)
     else:
@@ -164,6 +171,10 @@ def describe_privacy(job: JobDescriptor) -> str:
         sentences.append(OPERATOR_KEYS_WARNING)
     elif masking.guarantee and masking.min_sum_size < DEFAULT_MIN_SUM_SIZE:
         sentences.append("The key holders know the noise, and a sum this small hides little from them.")
+    if job.spec.kind == "evaluation":
+        return " ".join(
+            (*sentences, "This covers the evaluation alone, in addition to what the models cost.")
+        )
     if job.has_unaccounted_masking:
         sentences.append(UNRECORDED_KEYS_WARNING)
     else:

@@ -20,6 +20,10 @@ def find_policy_violation(
     """Return why `policy` forbids `job`. The epsilon holds only for a client that also keeps its budget."""
     if job.is_retired:
         return f"the job has format {job.format_version}: continue it with `fedlap job submit --from`"
+    if job.comparison and not (
+        job.masking and job.spec.rounds == 1 and len(job.comparison.baseline_blocks) == len(job.layout.blocks)
+    ):
+        return "an evaluation needs secure aggregation, one round and a baseline with all blocks"
     if (masking := job.masking) is None:
         if policy.allow_plain_updates and policy.total_epsilon == math.inf:
             return None

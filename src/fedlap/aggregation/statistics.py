@@ -18,6 +18,8 @@ from fedlap.protocol.statistics import ClientStatistics, RoundStatistics, Statis
 WORD_COUNTS = np.array(StatisticsFields(1, 1, 8, 1, 4, 4, 1, 4, 3, 3))
 NOISY_AMPLITUDES = np.array(StatisticsFields(0, 2, 4, 4, 8, 0, 8, 2, 2, 2))
 """In eighths of max_level."""
+COMPARISON_AMPLITUDES = StatisticsFields(evaluated_count=4, difference=8, squared_difference=4, step_share=4)
+"""Those of an evaluation job. They have the same norm, and so the same noise."""
 FIELD_COUNT, SET_WORD_COUNT = len(WORD_COUNTS), int(WORD_COUNTS.sum())
 _FIRST_WORDS = np.cumsum(WORD_COUNTS) - WORD_COUNTS
 # A client that has diverged sends no loss, so no update has that field beside all the others.
@@ -54,7 +56,8 @@ def compute_statistics_deviation(masking: MaskingParameters) -> float:
 def _get_amplitudes(job: JobDescriptor) -> NDArray[np.int64]:
     if job.guarantee is None:
         return np.asarray(_EXACT_AMPLITUDES)
-    return np.asarray(NOISY_AMPLITUDES * (job.get_masking().max_level // 8))
+    amplitudes = np.array(COMPARISON_AMPLITUDES) if job.comparison else NOISY_AMPLITUDES
+    return np.asarray(amplitudes * (job.get_masking().max_level // 8))
 
 
 def _normalise(value: float, low: float, high: float) -> float:
@@ -62,7 +65,23 @@ def _normalise(value: float, low: float, high: float) -> float:
     return min(1.0, max(-1.0, (2 * value - low - high) / (high - low)))
 
 
+def _create_comparison_fields(job: JobDescriptor, difference: float | None) -> StatisticsFields:
+    """A loss that is not finite counts as the largest rise."""
+    if difference is None:
+        return StatisticsFields(client_count=1)
+    value = _normalise(difference / job.get_masking().gain_clip, -1, 1) if math.isfinite(difference) else 1.0
+    return StatisticsFields(
+        client_count=1,
+        evaluated_count=1,
+        difference=value,
+        squared_difference=value**2,
+        step_share=1 if value < 0 else -1,
+    )
+
+
 def _create_fields(job: JobDescriptor, round_number: int, statistics: ClientStatistics) -> StatisticsFields:
+    if job.comparison:
+        return _create_comparison_fields(job, statistics.loss_difference)
     fields = StatisticsFields(
         client_count=1,
         step_share=_normalise(statistics.step_share, 0, 1),

@@ -46,6 +46,8 @@ _STATISTICS_SHARE_RANGE = (0.01, 0.3)
 # With noise, the clip of a gain is this many nats times the expected share of the learning, within the range.
 _FULL_GAIN_CLIP = 3.0
 _GAIN_CLIP_RANGE = (0.5, 2.0)
+# The rest pays for one stripe of zeros, which the range check needs.
+_EVALUATION_STATISTICS_SHARE = 0.99
 
 
 def choose_clipping_rms(job: JobDescriptor, has_noise: bool) -> float:
@@ -107,13 +109,15 @@ def choose_vector_rate_factor(job: JobDescriptor, relative_noise: float) -> floa
 
 def choose_statistics_cost(job: JobDescriptor, budget_per_round: float) -> float:
     """Return the cost of one update's statistics."""
+    if job.spec.kind == "evaluation":
+        return budget_per_round * _EVALUATION_STATISTICS_SHARE
     share = (job.spec.clients_per_round * _TARGET_STATISTICS_ERROR) ** -2 / budget_per_round
     return budget_per_round * min(max(share, _STATISTICS_SHARE_RANGE[0]), _STATISTICS_SHARE_RANGE[1])
 
 
 def choose_gain_clip(job: JobDescriptor) -> float:
     """A wider clip adds noise to the gain of the private `job`, and a narrower one understates it."""
-    clip = _FULL_GAIN_CLIP * estimate_gain_share(job)
+    clip = _FULL_GAIN_CLIP * estimate_gain_share(job) if job.spec.kind == "training" else 0.0
     return round(min(max(clip, _GAIN_CLIP_RANGE[0]), _GAIN_CLIP_RANGE[1]), 1)
 
 

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from fedlap.model.history import get_snapshot_source
+from fedlap.model.history import DeltaChain, find_delta_chain, get_snapshot_source
 from fedlap.protocol.log import Log
 from fedlap.protocol.manifest import ManifestChain
 
@@ -29,6 +29,8 @@ class JobCatalog:
         """Size of every blob that a device may download. Masters and contributor lists are absent."""
         self.patch_versions: dict[str, int] = {}
         self.revisions: dict[str, Revision] = {}
+        for block, digest in enumerate(self.job.comparison.baseline_blocks if self.job.comparison else ()):
+            self.revisions[digest] = Revision(block, 0, digest)
         self.is_complete = False
         """The job has ended, and the chain holds its last version."""
 
@@ -51,6 +53,12 @@ class JobCatalog:
         for block, digest in enumerate(manifest.blocks):
             if digest not in self.revisions:
                 self.revisions[digest] = Revision(block, manifest.version, digest)
+
+    def find_delta_chain(self, revision: Revision) -> DeltaChain:
+        """Version 0 and an evaluation's baseline are stored whole."""
+        if revision.version == 0:
+            return DeltaChain(revision.digest, ())
+        return find_delta_chain(self.chain, revision.block, revision.version)
 
     def find_stored_patch(self, source: Revision | None, target: Revision) -> str | None:
         """Return the digest of the patch or snapshot from `source` to `target`, if one is stored."""

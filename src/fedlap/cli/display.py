@@ -63,6 +63,16 @@ def format_eligible_clients(spec: JobSpec, clients: EligibleClients | None) -> s
 
 def format_descriptor(job: JobDescriptor) -> str:
     layout, spec = job.layout, job.spec
+    if comparison := job.comparison:
+        return format_table(
+            [
+                ("baseline", comparison.baseline),
+                ("candidate", comparison.candidate),
+                ("min_updates", f"{job.min_updates} of {spec.clients_per_round}"),
+                ("gain_clip", f"{job.get_masking().gain_clip:g} nats"),
+                _describe_masking(job)[-1],
+            ]
+        )
     block_size_bytes = max(block.size_bytes for block in layout.blocks)
     size_bytes = sum(item.size_bytes for item in layout.blocks) + sum(
         item.size_bytes for item in layout.assets
@@ -138,7 +148,7 @@ def format_status(status: JobStatus) -> str:
             f"Recent rounds release only {share:.0%} of the trained values: slow links send fewer, and each "
             "needs the minimum sum size. Raise clients_per_round, or lower upload_bits."
         )
-    if status.history:
+    if status.history and status.spec.kind == "training":
         lines += ["", _ROUND_HEADER, *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
     return "\n".join(lines)
 
@@ -175,7 +185,7 @@ class ProgressDisplay:
 
     def show_job(self, status: JobStatus) -> None:
         self.show_stage(status.reason, status.latest_version, status.spec.rounds)
-        for summary in status.history:
+        for summary in status.history if status.spec.kind == "training" else ():
             if self._printed_round < summary.round:
                 if not self._printed_round:
                     print(_ROUND_HEADER)

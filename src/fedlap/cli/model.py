@@ -175,7 +175,24 @@ def evaluate_models(
         list[str],
         typer.Argument(help="Model directories, GGUF files, hub names, or the cluster's JOB[@VERSION]."),
     ],
-    data: Annotated[Path, typer.Option(help="A chat file. It stays on this machine.", exists=True)],
+    data: Annotated[
+        Path | None, typer.Option(help="A chat file. It stays on this machine.", exists=True)
+    ] = None,
+    is_federated: Annotated[
+        bool, typer.Option("--federated", help="Compare BASELINE CANDIDATE on the clients' held-out chats.")
+    ] = False,
+    by: Annotated[
+        str | None, typer.Option(metavar="ATTRIBUTE", help="With --federated: one result per value.")
+    ] = None,
+    clients: Annotated[
+        int | None, typer.Option(min=2, help="With --federated: clients per result. Default: up to 2,000.")
+    ] = None,
+    epsilon: Annotated[
+        float | None, typer.Option(help="With --federated: what it costs a client. Default: 0.5.")
+    ] = None,
+    fails_if_worse: Annotated[
+        bool, typer.Option("--fail-if-worse", help="With --federated: exit with status 1 on a clear rise.")
+    ] = False,
     baseline: Annotated[
         str | None,
         typer.Option(metavar="MODEL", help="The model from which drift is measured. Default: version 0."),
@@ -195,6 +212,17 @@ def evaluate_models(
     as_json: JsonOption = False,
 ) -> None:
     """Compare models by their loss on local chats and their drift on general prompts, with sample replies."""
+    if is_federated:
+        from fedlap.cli.federated_eval import run_federated_evaluation
+
+        if data or baseline or prompts or held_out:
+            raise typer.BadParameter("--federated excludes --data, --baseline, --prompts and --held-out")
+        settings = {"clients_per_round": clients, "privacy_epsilon": epsilon, "max_length": max_length}
+        return run_federated_evaluation(models, by, fails_if_worse, profile, as_json, **settings)
+    if data is None:
+        raise typer.BadParameter("either --data or --federated is required")
+    if fails_if_worse or (by, clients, epsilon) != (None, None, None):
+        raise typer.BadParameter("--by, --clients, --epsilon and --fail-if-worse need --federated")
     from fedlap.cli.display import open_progress_display
     from fedlap.model.gguf.checkpoint import convert_to_directory
     from fedlap.operations.jobs import fetch_models

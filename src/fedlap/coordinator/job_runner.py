@@ -17,7 +17,7 @@ from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
-from fedlap.coordinator.feedback.quality import add_statistics, assess_quality
+from fedlap.coordinator.feedback.quality import add_statistics, assess_comparison, assess_quality
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -282,9 +282,10 @@ class JobRunner:
             open_round.handle_event(version, get_time())
             return False
 
-        await self._store.prefetch_round_blobs(
-            [version.change.master, *version.change.list_permanent_blobs()]
-        )
+        if block_change := version.manifest.change:
+            await self._store.prefetch_round_blobs(
+                [block_change.master, *block_change.list_permanent_blobs()]
+            )
         summary = self._summarise_round(open_round, version, step_times)
         change = scheduler.plan_next_cohort(get_time())
         summaries = (*self._list_recent_summaries(), summary)
@@ -295,9 +296,19 @@ class JobRunner:
         )
 
         def record_commit(job: JobRecord) -> JobRecord:
+            if block_change is None:
+                job = transitions.record_evaluation(
+                    job, version.manifest_digest, str(version.manifest.contributors), summary
+                )
+                return replace(
+                    job,
+                    quality=assess_comparison(
+                        self.chain.descriptor, version.statistics, summary.counted_count
+                    ),
+                )
             job = replace(job, timing=timing)
             job = transitions.record_cohorts(job, change.cohorts)
-            job = transitions.record_version(job, version.manifest_digest, version.change, summaries)
+            job = transitions.record_version(job, version.manifest_digest, block_change, summaries)
             quality = assess_quality(job.history, job.spec.divergence_factor, job.get_accepted_version())
             return replace(job, quality=quality)
 
@@ -348,11 +359,13 @@ class JobRunner:
             step_budget=self._get_reduced_budget(open_round),
             scheduled_steps=sum(contribution.step_count for contribution in version.contributions),
             prefetching_count=len(self.scheduler.invitations.readiness.catching_up),
-            patch_size_bytes=version.change.patch_size_bytes,
+            patch_size_bytes=version.manifest.change.patch_size_bytes if version.manifest.change else 0,
             refusal_counts=self._pool.count_refusals(self.job_id, open_round.number),
             released_share=released_share,
             was_paused=open_round.number <= self.job.resumed_version,
         )
+        if self.chain.descriptor.comparison:
+            return replace(summary, scheduled_steps=None)
         return add_statistics(summary, version.statistics, self.job.history, self.job.spec.local_steps)
 
     def _list_recent_summaries(self) -> list[RoundSummary]:

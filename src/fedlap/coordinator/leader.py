@@ -241,6 +241,8 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
             "the key holders lacked the job's key or were at another round; resume it if their data has "
             "returned, else cancel it and submit --from it",
         )
+    if job.phase == "finished" and job.spec.kind == "evaluation":
+        return "finished", "; ".join(job.quality.list_clauses())
     if job.phase == "finished":
         reason, divergence = f"all {job.spec.rounds} rounds are committed", job.quality.divergence
         clauses = [f"{reason}, but {divergence}" if divergence else reason, *job.quality.list_clauses()]

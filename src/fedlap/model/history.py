@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from fedlap.codec.kernels import Bits
 from fedlap.codec.patch import apply_patch
 from fedlap.protocol.encoding import compute_chunks_digest
-from fedlap.protocol.errors import IntegrityError, NotFoundError
-from fedlap.protocol.layout import ModelBase
+from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
+from fedlap.protocol.job import Comparison
+from fedlap.protocol.layout import ModelBase, ModelLayout
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import STRIPE_COUNT
@@ -46,10 +47,43 @@ def require_version(chain: ManifestChain, version: int) -> None:
 def create_continued_model(chain: ManifestChain, version: int) -> ImportedModel:
     """Return `version` as the model of another job, with the base that the clients of this job hold."""
     require_version(chain, version)
-    job = chain.descriptor
+    if (job := chain.descriptor).comparison:
+        raise InvalidInputError(
+            f"job {job.job_id} is an evaluation, and has no model: name {job.comparison.candidate}"
+        )
     base = job.layout.base or ModelBase(chain.manifests[0].blocks, 0)
     base = replace(base, stripe_count=max(base.stripe_count, job.stripe_count if version else 0))
     return ImportedModel(replace(job.layout, base=base), chain.manifests[version].blocks)
+
+
+def create_comparison(
+    baseline: ManifestChain, baseline_version: int, candidate: ManifestChain, candidate_version: int
+) -> Comparison:
+    """Raise InvalidInputError unless the two versions differ only in the values of their blocks."""
+    old, new = (
+        create_continued_model(baseline, baseline_version),
+        create_continued_model(candidate, candidate_version),
+    )
+    names = (
+        f"{baseline.descriptor.job_id}@{baseline_version}",
+        f"{candidate.descriptor.job_id}@{candidate_version}",
+    )
+
+    def describe_layout(layout: ModelLayout) -> object:
+        tensors = [[(item.name, item.shape) for item in block.tensors] for block in layout.blocks]
+        return layout.dtype, tensors, {asset.digest for asset in layout.client_assets}
+
+    if describe_layout(old.layout) != describe_layout(new.layout):
+        raise InvalidInputError(
+            f"clients cannot compare {names[0]} and {names[1]}: they differ in their architecture, "
+            "tokenizer or frozen tensors. Compare descendants of one model, or use `fedlap eval --data`"
+        )
+    old_base, new_base, stripe_count = old.layout.base, new.layout.base, STRIPE_COUNT
+    if old_base and new_base and old_base.blocks == new_base.blocks:
+        stripe_count = max(old_base.stripe_count, new_base.stripe_count, 1)
+    return Comparison(
+        baseline=names[0], candidate=names[1], baseline_blocks=old.block_digests, stripe_count=stripe_count
+    )
 
 
 def verify_chunks(chunks: Iterable[bytes | memoryview], expected_digest: str, description: str) -> None:

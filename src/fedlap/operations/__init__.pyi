@@ -14,6 +14,8 @@ from .diagnosis import ClusterReport as ClusterReport
 from .diagnosis import Problem as Problem
 from .diagnosis import diagnose_cluster as diagnose_cluster
 from .drain import drain_aggregator as drain_aggregator
+from .evaluations import GroupEvaluation as GroupEvaluation
+from .evaluations import evaluate_on_clients as evaluate_on_clients
 from .gguf_export import ExportedFile as ExportedFile
 from .gguf_export import apply_delta as apply_delta
 from .gguf_export import export_gguf as export_gguf

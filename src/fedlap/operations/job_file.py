@@ -14,7 +14,7 @@ from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_d
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
-from fedlap.storage.toml_files import load_toml_file
+from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file
 
 UNSUBMITTED_JOB_ID = "unsubmitted"
 
@@ -27,7 +27,11 @@ class _JobFile(WrittenJobSpec, frozen=True, kw_only=True):
 
 def load_job_file(path: Path) -> tuple[JobSpec, str | None]:
     """Return the specification and the model: a hub name, or a directory relative to the file."""
-    job_file = load_toml_file(path, _JobFile)
+    document = read_toml_file(path)
+    defaults = {"rounds": 1} if document.get("kind") == "evaluation" else {}
+    job_file = convert_document(defaults | document, _JobFile, path)
+    if job_file.kind == "evaluation" and job_file.model:
+        raise InvalidInputError(f"{path}: an evaluation has baseline and candidate in place of model")
     try:
         validate_new_spec(job_file)
     except InvalidInputError as error:

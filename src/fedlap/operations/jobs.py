@@ -82,6 +82,10 @@ def ignore_progress(stage: str, completed_count: int, total_count: int | None) -
 async def resolve_version(client: OperatorClient, reference: str) -> tuple[JobStatus, int]:
     job_id, version = parse_version_reference(reference)
     status = await client.get_job(job_id)
+    if status.spec.kind == "evaluation":
+        raise InvalidInputError(
+            f"job {job_id} is an evaluation, and has no model: name {status.spec.candidate}"
+        )
     if version is not None and version > status.latest_version:
         raise NotFoundError(f"job {job_id} has versions 0 to {status.latest_version}, not {version}")
     return status, status.latest_version if version is None else version
@@ -112,6 +116,15 @@ async def validate_continuation(client: OperatorClient, path: Path, origin: str)
     return plan_job(job, await get_cluster_policy(client, account, status.job_id, spec.eligibility), earlier)
 
 
+async def validate_evaluation(client: OperatorClient, path: Path) -> JobDescriptor:
+    """Return the evaluation job in `path` as it would run."""
+    check = await client.check_submission(
+        JobSubmission(f"job-{secrets.token_hex(8)}", load_job_file(path)[0])
+    )
+    assert check.descriptor is not None
+    return check.descriptor
+
+
 async def submit_job_file(
     client: OperatorClient,
     path: Path,
@@ -137,6 +150,8 @@ async def submit_job_file(
         return await client.submit_job(
             JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id)
         )
+    if spec.kind == "evaluation":
+        return await client.submit_job(JobSubmission(job_id, spec, None, None, idempotency_key, after_job_id))
     require_model(path, model)
     await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
     with open_scratch_directory() as directory:

@@ -155,8 +155,13 @@ class OperatorClient:
         query = api.PolicyQuery(eligibility or {}, account, origin_id)
         return await self._call_leader("POST", api.POLICY_PATH, query, PolicyReply)
 
-    async def count_eligible_clients(self, eligibility: Eligibility) -> EligibleClients:
-        query = api.EligibilityQuery(eligibility)
+    async def check_submission(self, submission: api.JobSubmission) -> api.SubmissionCheck:
+        return await self._call_leader("POST", api.SUBMISSION_CHECK_PATH, submission, api.SubmissionCheck)
+
+    async def count_eligible_clients(
+        self, eligibility: Eligibility, by: str | None = None
+    ) -> EligibleClients:
+        query = api.EligibilityQuery(eligibility, by)
         return await self._call_leader("POST", api.ELIGIBLE_CLIENTS_PATH, query, EligibleClients)
 
     async def send_enrolled_count(self, count: int, summary: key_api.CredentialSummary | None = None) -> None:

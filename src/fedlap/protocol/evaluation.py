@@ -38,6 +38,8 @@ def find_latest_evaluation(job: JobDescriptor, round_number: int) -> Evaluation 
 
     Version 1 is evaluated. The others alternate in kind, counted back from a "total" one at the job's end.
     """
+    if job.comparison is not None:
+        return Evaluation(round_number, "total", 0, 0)
     interval, first_round = compute_evaluation_interval(job), job.open_round_count + 1
     if round_number < first_round:
         return None

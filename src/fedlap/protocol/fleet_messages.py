@@ -43,6 +43,8 @@ class EligibleClients(msgspec.Struct, frozen=True, kw_only=True):
     min_count: int
     max_count: int
     """The 95% interval of `count`."""
+    checked_in_count: int
+    """The part of `count` that has checked in."""
     fleet_size: int
     """The enrolled clients, or those that have checked in if they are more."""
     sample_size: int
@@ -50,6 +52,8 @@ class EligibleClients(msgspec.Struct, frozen=True, kw_only=True):
     """It has every client that has checked in."""
     unmet_conditions: tuple[UnmetCondition, ...] = ()
     """Those that no sampled client meets."""
+    values: tuple[str, ...] = ()
+    """Untrusted: the eligible clients' most common values of the query's attribute `by`."""
 
 
 class FleetSnapshot(Message, frozen=True):

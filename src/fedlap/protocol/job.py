@@ -8,10 +8,11 @@ from typing import Annotated, Final, Literal
 import msgspec
 
 from fedlap.protocol.eligibility import Eligibility
-from fedlap.protocol.encoding import Identifier
+from fedlap.protocol.encoding import Digest, Identifier
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import ModelLayout, TensorLayout
 from fedlap.protocol.privacy import (
+    MAX_GAIN_CLIP,
     STRIPE_COUNT,
     EpsilonSetting,
     FormalGuarantee,
@@ -43,6 +44,7 @@ _MAGNITUDE_LIMIT_FACTOR = 4.0
 # An update with this RMS per unit of weight RMS is accepted however few or small the steps are.
 _MIN_RELATIVE_RMS_LIMIT = 0.04
 
+_VersionName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]{1,64}(@[0-9]{1,9})?(?!\n)$")]
 _Rate = Annotated[float, msgspec.Meta(gt=0, le=10)]
 
 
@@ -50,6 +52,12 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The settings of a job. A client ignores the ones that a later release adds."""
 
     name: Annotated[str, msgspec.Meta(max_length=200)] = ""
+    kind: Literal["training", "evaluation"] = "training"
+    baseline: _VersionName | None = None
+    candidate: _VersionName | None = None
+    """The two JOB[@VERSION] that an evaluation compares, in its one round."""
+    gain_clip: Annotated[float, msgspec.Meta(ge=0.01, le=MAX_GAIN_CLIP)] | None = None
+    """Limit on one client's loss difference over version 0 or the baseline, in nats. None is planned."""
     rounds: Annotated[int, msgspec.Meta(ge=1, le=MAX_ROUNDS)]
     clients_per_round: Annotated[int, msgspec.Meta(ge=2, le=MAX_CLIENTS_PER_ROUND)]
     seed: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 1
@@ -105,6 +113,10 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.local_steps * self.batch_size > MAX_UPDATE_WEIGHT:
             raise ValueError(f"local_steps x batch_size exceeds {MAX_UPDATE_WEIGHT}")
+        if self.kind == "training" and (self.baseline or self.candidate):
+            raise ValueError('baseline and candidate need kind = "evaluation"')
+        if self.kind == "evaluation" and (self.rounds != 1 or not self.secure_aggregation):
+            raise ValueError('kind = "evaluation" needs rounds = 1 and secure_aggregation = true')
         normalise_epsilon(self, "privacy_epsilon")
         if self.privacy_epsilon not in (None, "inf") and not self.secure_aggregation:
             raise ValueError("privacy_epsilon needs secure_aggregation = true")
@@ -119,6 +131,16 @@ class WrittenJobSpec(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=T
 
     def get_spec(self) -> JobSpec:
         return JobSpec(**{name: getattr(self, name) for name in JobSpec.__struct_fields__})
+
+
+class Comparison(msgspec.Struct, frozen=True, kw_only=True):
+    """What an evaluation job compares. Its version 0 is the candidate."""
+
+    baseline: _VersionName
+    candidate: _VersionName
+    baseline_blocks: tuple[Digest, ...]
+    stripe_count: Annotated[int, msgspec.Meta(ge=1, le=STRIPE_COUNT)]
+    """The two differ only in this many leading stripes."""
 
 
 class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
@@ -141,6 +163,8 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     """JOB@VERSION that this job continues, if any."""
     masking: MaskingParameters | None = None
     """None for plain updates. This field decides, not spec.secure_aggregation."""
+    comparison: Comparison | None = None
+    """None unless the job is an evaluation. This field decides, not spec.kind."""
     quanta: tuple[tuple[float, ...], ...] = ()
     """Per block and tensor, the power of two of which revisions hold multiples, or 0 for full precision.
     Empty for full precision throughout. This field decides, not spec.revision_precision."""
@@ -246,6 +270,8 @@ def create_descriptor(
     validate_new_spec(spec)
     if not layout.weight_rms <= _MAX_WEIGHT_RMS:
         raise InvalidInputError(f"weight_rms must be at most {_MAX_WEIGHT_RMS:g}; got {layout.weight_rms:g}")
+    if spec.kind == "evaluation":
+        spec = msgspec.structs.replace(spec, overlap=False, revision_precision="full")
     if spec.overlap and len(layout.blocks) < 2:
         raise InvalidInputError("overlap = true needs a model with at least 2 blocks; this model has 1")
     learning_rate = spec.learning_rate or RELATIVE_LEARNING_RATE * layout.weight_rms

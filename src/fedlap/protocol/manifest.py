@@ -40,6 +40,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     blocks: tuple[Digest, ...]
     """SHA-256 of each block's little-endian 16-bit values."""
     change: Change | None = None
+    contributors: Digest | msgspec.UnsetType = msgspec.UNSET
+    """In place of `change`, after the round of an evaluation job."""
+
+    @property
+    def contributors_digest(self) -> str | None:
+        return self.change.contributors if self.change else self.contributors or None
 
 
 class Contribution(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -139,7 +145,9 @@ class ManifestChain:
             raise IntegrityError(f"manifest {version} lists {len(manifest.blocks)} blocks, unlike its job")
         if version > self.descriptor.spec.rounds:
             raise IntegrityError(f"manifest {version} is past the job's last round")
-        scheduled_block = self.descriptor.get_block(version) if version else None
+        scheduled_block = (
+            self.descriptor.get_block(version) if version and not self.descriptor.comparison else None
+        )
         if (manifest.change.block if manifest.change else None) != scheduled_block:
             raise IntegrityError(f"manifest {version} must change block {scheduled_block}")
         if version:

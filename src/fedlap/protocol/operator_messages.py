@@ -8,7 +8,7 @@ import msgspec
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.layout import ModelLayout
 from fedlap.protocol.statistics import Gain, JobQuality, RoundStatistics
 from fedlap.protocol.wording import format_count
@@ -16,7 +16,7 @@ from fedlap.protocol.wording import format_count
 JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
 JOB_ACTION_PATH = "/operator/v1/jobs/{job_id}/{action}"  # POST pause, resume or cancel -> JobStatus
-SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> empty; it has no effect
+SUBMISSION_CHECK_PATH = "/operator/v1/submission-checks"  # POST JobSubmission -> SubmissionCheck
 OPERATOR_BLOB_PATH = "/operator/v1/blobs/{digest}"  # PUT stages a blob; GET with Range; HEAD
 BLOB_SEGMENT_PATH = "/operator/v1/blobs/{digest}/segments"  # PUT ?offset=N&size_bytes=TOTAL -> StagedSize
 POLICY_PATH = "/operator/v1/policy"  # GET with a PolicyQuery, or POST PolicyQuery -> PolicyReply
@@ -103,11 +103,18 @@ def validate_idempotency_key(key: str | None) -> None:
         )
 
 
+class SubmissionCheck(Message, frozen=True):
+    descriptor: JobDescriptor | None = None
+    """The job as it would run, unless it exists or its model is yet to be staged."""
+
+
 class EligibilityQuery(Message, frozen=True):
     eligibility: Eligibility = msgspec.field(default_factory=dict)
+    by: str | None = None
 
 
-class PolicyQuery(EligibilityQuery, frozen=True):
+class PolicyQuery(Message, frozen=True):
+    eligibility: Eligibility = msgspec.field(default_factory=dict)
     account: str | None = None
     origin: str | None = None
 

@@ -13,6 +13,7 @@ MAX_EVALUATION_SET_COUNT: Final = 3
 MAX_GAIN_CLIP = 4.0
 PRIVACY_DELTA = 1e-6
 DEFAULT_EPSILON = 8.0
+DEFAULT_EVALUATION_EPSILON = 0.5
 MAX_EPSILON = 100.0
 DEMO_MIN_SUM_SIZE = 2
 DEFAULT_MIN_SUM_SIZE = 100
@@ -106,7 +107,7 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     """False if the model has training that `account` does not record, so that no epsilon holds for it all."""
     noise_correlation: Annotated[float, msgspec.Meta(ge=0, le=0.99)] = 0.0
     """The share of a pass's noise that the block's next pass cancels. See aggregation/noise.py."""
-    statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.5)] = 0.5
+    statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.99)] = 0.5
     """The statistics' part of the cost of an update with the full norm, in a new block."""
     budget_per_round: Annotated[float, msgspec.Meta(ge=1e-12, le=1e4)] = 1.0
     """A client takes part in one round per this much of its budget. See aggregation/allowance.py."""

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
+
 from fedlap.protocol.encoding import Message
 from fedlap.protocol.evaluation import Evaluation
 
@@ -34,6 +36,7 @@ class StatisticsFields(NamedTuple):
     squared_difference: float = 0
     diverged_count: float = 0
     step_share: float = 0
+    """In an evaluation job: 1 if the candidate has the lower loss, and else -1."""
     token_share: float = 0
     target_share: float = 0
 
@@ -87,6 +90,41 @@ class Gain(Message, frozen=True, kw_only=True):
         )
 
 
+class ComparisonResult(msgspec.Struct, frozen=True, kw_only=True):
+    """The result of an evaluation job. Each error is half the width of a 95% interval, with the noise."""
+
+    baseline: str
+    candidate: str
+    difference: float
+    """The clients' mean of the clipped loss(candidate) - loss(baseline), in nats."""
+    error: float
+    improved_share: float
+    improved_error: float
+    client_count: int
+    """Those with a held-out loss. With noise it is an estimate."""
+    clip: float
+    max_forger_shift: float
+    """About the most by which one client with forged values can have changed `difference`."""
+
+    @property
+    def is_worse(self) -> bool:
+        return self.difference > self.error
+
+    def list_clauses(self) -> list[str]:
+        verdict = (
+            "worse" if self.is_worse else "better" if self.difference < -self.error else "no clear change"
+        )
+        note = ", so the real change can be larger" if abs(self.difference) > self.clip / 2 else ""
+        return [
+            f"the held-out loss changes by {self.difference:+.3f} ±{self.error:.3f} nats "
+            f"from {self.baseline} to {self.candidate} (95% interval): {verdict}",
+            f"it improves on {self.improved_share:.0%} ±{min(self.improved_error, 1):.0%} "
+            f"of about {self.client_count:,} clients",
+            f"a client's change is clipped at ±{self.clip:g}{note}",
+            f"one forger can have shifted the result by up to {self.max_forger_shift:.3f}",
+        ]
+
+
 class JobQuality(Message, frozen=True, kw_only=True):
     """What the evaluations up to a job's latest commit show."""
 
@@ -96,6 +134,10 @@ class JobQuality(Message, frozen=True, kw_only=True):
     """The reason to pause."""
     limitation: str | None = None
     """What the self-pause cannot check."""
+    comparison: ComparisonResult | None = None
+    """Only in an evaluation job."""
 
     def list_clauses(self) -> list[str]:
+        if self.comparison:
+            return self.comparison.list_clauses()
         return list(filter(None, (self.gain.format_clause() if self.gain else None, self.limitation)))

@@ -16,7 +16,7 @@ from fedlap.client.revision import Revision
 from fedlap.client.trainer import BlockBits, CallCancelledError, ModelLoadError, RoundResult, StepTimes
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_step_tokens
+from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_round_tokens, count_step_tokens
 from fedlap.training.backend import BlockReader, ModelBackend, Values
 from fedlap.training.backend_choice import BackendOptions, open_backend
 from fedlap.training.chats.files import ChatFile
@@ -250,7 +250,9 @@ class ChatTrainer:
     def evaluate_held_out(self) -> float | None:
         """The sample changes with set_round_number and start_round, and with nothing else."""
         if self._held_out_examples is None:
-            self._held_out_examples = self.dataset.draw_held_out_examples(EXAMPLE_TOKENS, self._round_number)
+            # An evaluation job has the time of a round, for two passes over up to twice these tokens.
+            token_count = count_round_tokens(self._job.spec) // 4 if self._job.comparison else EXAMPLE_TOKENS
+            self._held_out_examples = self.dataset.draw_held_out_examples(token_count, self._round_number)
         loss = None
         with self._hide_model_errors():
             loss = self._compute_mean_loss(self._held_out_examples) if self._held_out_examples else None

@@ -56,7 +56,7 @@ class RevisionBuilder:
 
     def open_stripes(self, catalog: JobCatalog, target: Revision, stripe_count: int, client_id: str) -> Entry:
         """Open the patch without a source of the leading `stripe_count` stripes."""
-        delta_chain = find_delta_chain(catalog.chain, target.block, target.version)
+        delta_chain = catalog.find_delta_chain(target)
 
         def iterate_chunks(streams: RevisionStreams) -> Iterable[bytes]:
             return streams.encode_stripes(streams.iterate_revision(target.digest, delta_chain), stripe_count)
@@ -98,11 +98,11 @@ class RevisionBuilder:
 
     async def _build_patch(self, catalog: JobCatalog, source: Revision, target: Revision) -> str:
         chain = catalog.chain
-        source_chain = find_delta_chain(chain, source.block, source.version)
-        target_chain = find_delta_chain(chain, target.block, target.version)
+        source_chain = catalog.find_delta_chain(source)
+        target_chain = catalog.find_delta_chain(target)
         # A path names no job, so a patch that another job can serve too must not depend on this one.
         grid, stripe_count = None, STRIPE_COUNT
-        if source.block == target.block and source != target:
+        if source.block == target.block and source.version != target.version:
             # Revisions of one block differ only in its trained values.
             grid, stripe_count = get_block_grid(catalog.job, target.block), catalog.job.stripe_count
         continues_source = False

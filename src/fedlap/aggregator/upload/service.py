@@ -119,8 +119,8 @@ class UploadService:
         self, catalog: JobCatalog, ticket: Ticket, digest: str, was_stale: bool
     ) -> UploadStatus:
         if ticket.round <= catalog.chain.latest_version:
-            change = catalog.chain.manifests[ticket.round].change
-            if change and await self._contributors.is_counted(change.contributors, ticket.client_id, digest):
+            list_digest = catalog.chain.manifests[ticket.round].contributors_digest
+            if list_digest and await self._contributors.is_counted(list_digest, ticket.client_id, digest):
                 return "counted"
         elif not catalog.has_outcome(ticket.round):
             raise self._create_unknown_outcome_error(ticket)

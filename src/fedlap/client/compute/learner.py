@@ -205,6 +205,9 @@ class TrainerLearner:
         if hasattr(self._trainer, "set_round_number"):
             self._trainer.set_round_number(plan.round)
         losses = None if plan.reference_blocks is None else blocks.evaluate_pair(references)
+        if self._job.comparison:
+            corrupt_blocks = self._check_thread.submit(blocks.start_check().check_all_blocks)
+            return RoundOutput(plan, held_out_losses=losses, corrupt_blocks=corrupt_blocks)
         self._trainer.start_round(plan.block, plan.seed)
         step_count = 0
         while not interruption.is_set() and plan.should_continue(step_count) and self._trainer.train_step():

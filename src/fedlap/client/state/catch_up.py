@@ -4,6 +4,8 @@ import math
 from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from fedlap.client.interfaces import Download, DownloadKind
 from fedlap.codec.patch import compute_max_patch_size
 from fedlap.codec.stripes import get_block_values
@@ -36,8 +38,17 @@ class _History:
         return self.versions[0] if self.versions else 0
 
 
+def list_baseline_blocks(chain: ManifestChain) -> dict[int, str]:
+    """Return the digests in which an unfinished evaluation's baseline differs from version 0, by block."""
+    if (comparison := chain.descriptor.comparison) is None or chain.latest_version != 0:
+        return {}
+    pairs = zip(comparison.baseline_blocks, chain.manifests[0].blocks, strict=False)
+    return {block: old for block, (old, new) in enumerate(pairs) if old != new}
+
+
 def has_version(chain: ManifestChain, version: int, stored: Set[str]) -> bool:
-    return all(digest in stored for digest in chain.manifests[version].blocks) and all(
+    digests = (*chain.manifests[version].blocks, *list_baseline_blocks(chain).values())
+    return all(digest in stored for digest in digests) and all(
         asset.digest in stored for asset in chain.descriptor.layout.client_assets
     )
 
@@ -66,6 +77,9 @@ def plan_catch_up(
             plans.append(_plan_full_block(chain, block, histories[block].newest_version))
         else:
             plans.append(_plan_block(chain, block, histories[block], stored))
+    for block, digest in list_baseline_blocks(chain).items():
+        if digest not in stored:
+            plans.append(_plan_baseline_block(chain, block, digest, block in mismatched))
     return sorted(plans, key=lambda plan: plan.download.version > 0)
 
 
@@ -111,7 +125,7 @@ def list_required_blobs(
     A reference is kept too, and unless it is version 0, so are the versions after it: later references.
     """
     required = {chain.descriptor_digest, *(asset.digest for asset in chain.descriptor.layout.client_assets)}
-    required.update(*list_bases(chain))
+    required.update(*list_bases(chain), list_baseline_blocks(chain).values())
     first_version = min((max(installed_version - 1, 0), *filter(None, reference_versions)))
     for manifest in chain.manifests[first_version : installed_version + 1]:
         required.update(manifest.blocks)
@@ -193,6 +207,17 @@ def _plan_full_block(chain: ManifestChain, block: int, version: int) -> BlockPla
     is_on_grid = job.quanta and version and job.stripe_count == STRIPE_COUNT
     bits = _FULL_GRID_BITS_PER_PARAMETER if is_on_grid else _FULL_BITS_PER_PARAMETER
     return _create_plan(chain, block, version, "full", job.layout.blocks[block].parameter_count * bits / 8)
+
+
+def _plan_baseline_block(chain: ManifestChain, block: int, digest: str, is_mismatched: bool) -> BlockPlan:
+    plan, comparison = _plan_full_block(chain, block, 0), chain.descriptor.comparison
+    if comparison and comparison.stripe_count < STRIPE_COUNT and not is_mismatched:
+        size_bytes, source_digest = (
+            plan.size_bytes * comparison.stripe_count / STRIPE_COUNT,
+            plan.download.digest,
+        )
+        plan = _create_plan(chain, block, 0, "stripes", size_bytes, source_digest, comparison.stripe_count)
+    return BlockPlan(replace(plan.download, digest=digest), plan.size_bytes)
 
 
 def _plan_trained_values(chain: ManifestChain, block: int, version: int, stored: Set[str]) -> BlockPlan:

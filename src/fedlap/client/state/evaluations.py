@@ -4,7 +4,7 @@ import math
 from collections.abc import Set
 
 from fedlap.client.interfaces import LossPair
-from fedlap.client.state.catch_up import has_version
+from fedlap.client.state.catch_up import has_version, list_baseline_blocks
 from fedlap.protocol.evaluation import get_measured_evaluation, get_reported_evaluation
 from fedlap.protocol.manifest import ManifestChain
 
@@ -38,6 +38,8 @@ class Evaluations:
         """
         if (evaluation := get_measured_evaluation(self._chain.descriptor, round_number)) is None:
             return None
+        if self._chain.descriptor.comparison:
+            return list_baseline_blocks(self._chain)
         manifests = self._chain.manifests
         stop_version = evaluation.candidate_version if evaluation.kind == "recent" else 1
         for version in range(evaluation.reference_version, stop_version):

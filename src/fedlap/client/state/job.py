@@ -347,7 +347,8 @@ class JobState:
         if not self.privacy.can_afford(round_number):
             return "no_budget"
         # Under a guarantee the absence of an update must not depend on the client's examples.
-        return None if self.chain.descriptor.guarantee or _has_examples(result) else "no_examples"
+        job = self.chain.descriptor
+        return None if job.guarantee or job.comparison or _has_examples(result) else "no_examples"
 
     def _create_statistics(self, round_number: int, result: TrainedRound) -> ClientStatistics:
         difference = self._evaluations.get_difference(round_number)
@@ -383,7 +384,7 @@ class JobState:
                 statistics=self._create_statistics(assignment.round, result),
             )
             # Only its update can report that a round has diverged.
-            if not (result.is_finite and _has_examples(result)):
+            if self.chain.descriptor.comparison or not (result.is_finite and _has_examples(result)):
                 encoding.zero_count = get_block_values(self.chain.descriptor, assignment.block).count
         self._uploads.append(Upload(assignment.round, encoding, assignment, now))
 

@@ -9,6 +9,7 @@ from fedlap.client.interfaces import Download, StoredJob
 from fedlap.client.state.catch_up import (
     BlockPlan,
     has_version,
+    list_baseline_blocks,
     list_bases,
     list_required_blobs,
     plan_catch_up,
@@ -264,6 +265,8 @@ class ModelSync:
         manifests, assets = self._chain.manifests, self._chain.descriptor.layout.client_assets
         if download.kind == "blob":
             return download.digest not in stored and any(item.digest == download.digest for item in assets)
+        if download.digest in list_baseline_blocks(self._chain).values():
+            return download.digest not in stored and download.source_digest in (None, *stored)
         if download.version > target.version or download.digest not in manifests[download.version].blocks:
             return False
         digests = {item.blocks[download.block] for item in manifests[download.version : target.version + 1]}

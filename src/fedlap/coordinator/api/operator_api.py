@@ -85,8 +85,10 @@ class OperatorApi:
     async def _check_submission(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
         message = await _read_submission(request, leader)
-        await Submission(message, leader, self._space).check_job()
-        return create_response()
+        job = await Submission(message, leader, self._space).check_job()
+        return create_response(
+            api.SubmissionCheck(job.planned_descriptor if job and not message.model else None)
+        )
 
     async def _submit_job(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
@@ -115,7 +117,9 @@ class OperatorApi:
 
     async def _count_eligible_clients(self, request: web.Request) -> web.Response:
         query = await read_message(request, api.EligibilityQuery, _MAX_QUERY_SIZE_BYTES)
-        return create_response(await fetch_eligible_clients(self._require_leader(), query.eligibility))
+        return create_response(
+            await fetch_eligible_clients(self._require_leader(), query.eligibility, query.by)
+        )
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()

@@ -24,11 +24,13 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
 
 
-async def fetch_eligible_clients(leader: Leader, eligibility: Mapping[str, Condition]) -> EligibleClients:
+async def fetch_eligible_clients(
+    leader: Leader, eligibility: Mapping[str, Condition], by: str | None = None
+) -> EligibleClients:
     key_holders = leader.key_holders
     enrolled_count = (await key_holders.get_policy()).enrolled_count if key_holders.is_configured else 0
     (sample := leader.pool.get_fleet_sample()).discard_expired_clients(get_time())
-    return count_eligible_clients(sample, eligibility, enrolled_count)
+    return count_eligible_clients(sample, eligibility, enrolled_count, by)
 
 
 async def fetch_policy(

@@ -21,7 +21,7 @@ from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS
 from fedlap.coordinator.state.service_state import JobRecord, add_job, require_queue_slot
 from fedlap.coordinator.state.store import StateStore
-from fedlap.model.history import create_continued_model, find_delta_chain, rebuild_revision
+from fedlap.model.history import create_comparison, create_continued_model, find_delta_chain, rebuild_revision
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -38,7 +38,13 @@ class _CheckedJob:
     """Without the policy's terms."""
     planned_descriptor: JobDescriptor
     model: ImportedModel
-    origin_chain: ManifestChain | None
+    sources: list[tuple[ManifestChain, int]]
+    """The versions of other jobs whose blocks it needs."""
+
+    def list_blob_sizes(self) -> dict[str, int]:
+        comparison, blocks = self.descriptor.comparison, self.model.layout.blocks
+        pairs = zip(comparison.baseline_blocks if comparison else (), blocks, strict=False)
+        return dict(list_blob_sizes(self.model)) | {digest: block.size_bytes for digest, block in pairs}
 
 
 def _derive_account(store: StateStore, idempotency_key: str) -> str:
@@ -56,7 +62,10 @@ class Submission:
     """One request. It has no effect if it is refused, or if it repeats the submission of an existing job."""
 
     def __init__(self, message: JobSubmission, leader: Leader, space: DiskSpace) -> None:
-        if (message.model is None) == (message.origin is None):
+        if message.spec.kind == "evaluation":
+            if message.model or message.origin or not (message.spec.baseline and message.spec.candidate):
+                raise InvalidInputError("an evaluation needs baseline and candidate, and no model or origin")
+        elif (message.model is None) == (message.origin is None):
             raise InvalidInputError("a submission needs exactly one of model and origin")
         self._message = message
         origin = message.origin
@@ -71,19 +80,27 @@ class Submission:
         async with self._leader.submission_lock:
             if await self._is_repeated():
                 return None
-        message, model, chain = self._message, self._message.model, None
-        if message.origin is not None:
-            chain = await self._blobs.load_chain(self._store.state.get_job(message.origin.job_id))
-            model = create_continued_model(chain, message.origin.version)
+        message = self._message
+        names = filter(None, (self._origin_name, message.spec.baseline, message.spec.candidate))
+        sources = [await self._load_version(name) for name in names]
+        model = create_continued_model(*sources[-1]) if sources else message.model
         assert model is not None
         _check_layout(model)
         await self._list_awaited_ids(None)
         if eligibility := message.spec.eligibility:
             require_eligible_clients(message.spec, await fetch_eligible_clients(self._leader, eligibility))
         descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)
+        if message.spec.kind == "evaluation":
+            descriptor = replace(descriptor, comparison=create_comparison(*sources[0], *sources[1]))
         planned, _ = await self._plan_job(descriptor)
-        await self._space.require_cluster_space(self._store.state, planned, dict(list_blob_sizes(model)))
-        return _CheckedJob(descriptor, planned, model, chain)
+        job = _CheckedJob(descriptor, planned, model, sources)
+        await self._space.require_cluster_space(self._store.state, planned, job.list_blob_sizes())
+        return job
+
+    async def _load_version(self, name: str) -> tuple[ManifestChain, int]:
+        job_id, _, version = name.partition("@")
+        chain = await self._blobs.load_chain(self._store.state.get_job(job_id))
+        return chain, int(version or chain.latest_version)
 
     async def submit_job(self, staging: BlobStaging, actor: Actor, retained_job_count: int | None) -> None:
         try:
@@ -96,7 +113,7 @@ class Submission:
     async def _create_job(self, staging: BlobStaging, actor: Actor, retained_job_count: int | None) -> None:
         if (job := await self.check_job()) is None:
             return
-        digests = dict(list_blob_sizes(job.model))
+        digests = job.list_blob_sizes()
         with staging.hold_blobs(actor.subject, digests):
             await self._store_model(job)
             # The grid never changes, so it is computed from bytes that are hashed after their read.
@@ -181,14 +198,14 @@ class Submission:
 
     async def _store_model(self, job: _CheckedJob) -> None:
         """Verify each blob. An origin's blocks keep their digests, so clients reuse them."""
-        blobs, origin = self._blobs, self._message.origin
-        if job.origin_chain is not None and origin is not None:
-            for block, digest in enumerate(job.model.block_digests):
+        blobs = self._blobs
+        for chain, version in job.sources:
+            for block, digest in enumerate(chain.manifests[version].blocks):
                 if not await asyncio.to_thread(blobs.store.verify_blob, digest):
-                    for source in find_delta_chain(job.origin_chain, block, origin.version).list_digests():
+                    for source in find_delta_chain(chain, block, version).list_digests():
                         await blobs.ensure_blob(source)
                     bits = await asyncio.to_thread(
-                        rebuild_revision, job.origin_chain, block, origin.version, blobs.store.read_blob
+                        rebuild_revision, chain, block, version, blobs.store.read_blob
                     )
                     await blobs.write_blob(bits.data.cast("B"), STAGING_PIN_SECONDS)
         for digest, size_bytes in list_blob_sizes(job.model):
@@ -197,7 +214,7 @@ class Submission:
                 try:
                     await blobs.ensure_blob(digest)
                 except NotFoundError as error:
-                    if origin is not None:
+                    if job.sources:
                         raise
                     # The corrupt copy is deleted, so the caller's retry stages the blob again.
                     raise UnavailableError(f"blob {digest} is corrupt, and must be staged again") from error
@@ -221,6 +238,7 @@ class Submission:
             manifest = Manifest(
                 job_id=descriptor.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests
             )
+            baseline_blocks = descriptor.comparison.baseline_blocks if descriptor.comparison else ()
             job = JobRecord(
                 job_id=descriptor.job_id,
                 spec=descriptor.spec,
@@ -232,7 +250,7 @@ class Submission:
                 descriptor_digest=descriptor_digest,
                 origin_entry_digests=entry_digests,
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
-                permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model))]),
+                permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model)), *baseline_blocks]),
             )
             await store.update_state(lambda state: add_job(state, job, retained_job_count), actor)
 

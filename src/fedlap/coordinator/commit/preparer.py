@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from fedlap.codec.stripes import get_block_values
 from fedlap.coordinator.commit.means import RoundMean
 from fedlap.coordinator.commit.source import SourceReader
@@ -23,7 +25,7 @@ from fedlap.runtime.tasks import run_all
 class PreparedVersion:
     manifest_bytes: bytes
     manifest_digest: str
-    change: Change
+    manifest: Manifest
     contributions: tuple[Contribution, ...]
     statistics: RoundStatistics
 
@@ -38,6 +40,20 @@ def encode_contributors(chain: ManifestChain, contributions: Iterable[Contributi
             base=chain.digests[chain.descriptor.get_base_version(round_number)],
             contributions=tuple(sorted(contributions, key=lambda contribution: contribution.client_id)),
         )
+    )
+
+
+async def prepare_evaluation(blobs: LocalBlobs, chain: ManifestChain, mean: RoundMean) -> PreparedVersion:
+    """The manifest that ends an evaluation job changes no block."""
+    manifest = replace(
+        chain.manifests[-1],
+        version=chain.latest_version + 1,
+        parent=chain.head_digest,
+        contributors=await blobs.write_blob(encode_contributors(chain, mean.contributions)),
+    )
+    digest = await blobs.write_blob(manifest_bytes := encode_message(manifest))
+    return PreparedVersion(
+        manifest_bytes, digest, manifest, mean.contributions, await mean.collect_statistics()
     )
 
 
@@ -72,26 +88,24 @@ class VersionPreparer:
                 contributors=compute_digest(contributors),
                 snapshot=writer.snapshot.digest if writer.snapshot else None,
             )
-            manifest_bytes = self._encode_manifest(change, writer.block_digest)
+            manifest_bytes = encode_message(manifest := self._create_manifest(change, writer.block_digest))
             # All at once, so that the commit waits for the fsyncs of only one blob.
             manifest_digest, *_ = await asyncio.gather(
                 *map(self._blobs.write_blob, (manifest_bytes, contributors)),
                 *map(self._blobs.finish_blob, filter(None, (writer.master, writer.patch, writer.snapshot))),
             )
         await reach_step("commit.blobs_written")
-        return PreparedVersion(manifest_bytes, manifest_digest, change, mean.contributions, statistics)
+        return PreparedVersion(manifest_bytes, manifest_digest, manifest, mean.contributions, statistics)
 
-    def _encode_manifest(self, change: Change, block_digest: str) -> bytes:
+    def _create_manifest(self, change: Change, block_digest: str) -> Manifest:
         block_digests = list(self._chain.manifests[-1].blocks)
         block_digests[self._block] = block_digest
-        return encode_message(
-            Manifest(
-                job_id=self._job.job_id,
-                version=self._round_number,
-                parent=self._chain.head_digest,
-                blocks=tuple(block_digests),
-                change=change,
-            )
+        return Manifest(
+            job_id=self._job.job_id,
+            version=self._round_number,
+            parent=self._chain.head_digest,
+            blocks=tuple(block_digests),
+            change=change,
         )
 
     async def _write_ranges(self, source: SourceReader, mean: RoundMean, writer: RevisionWriter) -> None:

@@ -21,7 +21,12 @@ from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import AggregatorError, SealAttempt
 from fedlap.coordinator.commit.gathering import Gathering
 from fedlap.coordinator.commit.means import PlainMean, RoundMean, collect_masked_sums, unmask_sums
-from fedlap.coordinator.commit.preparer import PreparedVersion, VersionPreparer, encode_contributors
+from fedlap.coordinator.commit.preparer import (
+    PreparedVersion,
+    VersionPreparer,
+    encode_contributors,
+    prepare_evaluation,
+)
 from fedlap.coordinator.commit.selection import (
     ExposureError,
     SelectionError,
@@ -89,6 +94,8 @@ class Sealer:
         )
         try:
             await reach_step("seal.started")
+            if chain.descriptor.comparison:
+                return await prepare_evaluation(self._blobs, chain, await self.collect_round(chain, attempt))
             preparer = VersionPreparer(self._blobs, chain, job)
             return await preparer.prepare_version(self.collect_round(chain, attempt))
         except FedlapError as error:

@@ -39,13 +39,19 @@ def describe_quality(job: JobStatus) -> Verdict:
     if job.quality.divergence or job.reason_code in DIVERGENCE_CODES:
         divergence = job.quality.divergence or "the loss diverged"
         return Verdict("No, diverged", _join_clauses(divergence, *clauses), "warning")
+    if result := job.quality.comparison:
+        return _judge_gain(-result.difference, result.error, clauses)
     if gain is None:
         return Verdict(UNKNOWN_HEADLINE, _join_clauses(*clauses, "compare versions with fedlap eval"))
-    if gain.value < -gain.error:
-        return Verdict("No, worse", _join_clauses(*clauses), "warning")
-    if best := _find_larger_gain(job, gain):
+    if gain.value >= -gain.error and (best := _find_larger_gain(job, gain)):
         headline = "Yes, but past its best" if gain.value > gain.error else "Not clear"
         return Verdict(headline, _join_clauses(*clauses, best.format_clause()), "warning")
-    if gain.value > gain.error:
+    return _judge_gain(gain.value, gain.error, clauses)
+
+
+def _judge_gain(gain_nats: float, error_nats: float, clauses: list[str]) -> Verdict:
+    if gain_nats < -error_nats:
+        return Verdict("No, worse", _join_clauses(*clauses), "warning")
+    if gain_nats > error_nats:
         return Verdict("Yes", _join_clauses(*clauses), "good")
     return Verdict("No clear change", _join_clauses(*clauses))

@@ -8,7 +8,9 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.comparison import estimate_comparison
 from fedlap.aggregation.estimates import MIN_CLIENT_COUNT, PooledStatistics, ShareName
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import LossDetail, RoundSummary
 from fedlap.protocol.statistics import Estimate, Gain, JobQuality, RoundStatistics
 
@@ -50,6 +52,17 @@ def add_statistics(
         diverged_count=round(diverged_share * summary.counted_count),
         gain=PooledStatistics([*reports, statistics]).estimate_gain(),
         counted_steps=round(step_share.value * summary.counted_count * local_steps) if step_share else None,
+    )
+
+
+def assess_comparison(job: JobDescriptor, statistics: RoundStatistics, update_count: int) -> JobQuality:
+    if result := estimate_comparison(job, statistics, update_count):
+        return JobQuality(comparison=result)
+    remedy = "clients_per_round or privacy_epsilon" if job.guarantee else "clients_per_round"
+    cause = " to stand out from the noise" if job.guarantee else ""
+    return JobQuality(
+        limitation=f"no result: too few of {update_count:,} clients have a held-out loss{cause}; "
+        f"raise {remedy}"
     )
 
 

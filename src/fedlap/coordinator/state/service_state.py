@@ -211,14 +211,14 @@ def expire_jobs(state: ServiceState, retained_job_count: int | None) -> ServiceS
 
 
 def list_expired_ids(state: ServiceState, retained_job_count: int | None) -> tuple[str, ...]:
-    """Jobs expire in the order of their ends. Those that hold only their submitter's model go first."""
+    """Jobs expire in the order of their ends. Those without a model of their own go first."""
     if retained_job_count is None:
         return ()
     end_indexes = {job_id: index for index, job_id in enumerate(state.ended_job_ids)}
     ended_jobs = sorted(
         (job for job in state.jobs if job.has_ended),
         key=lambda job: (
-            job.latest_version > 0 or not job.has_imported_model,
+            job.spec.kind == "training" and (job.latest_version > 0 or not job.has_imported_model),
             end_indexes.get(job.job_id, 0),
         ),
     )
@@ -306,6 +306,19 @@ def record_version(
     if job.latest_version == job.spec.rounds:
         return _release_working_state(replace(job, phase="finished"))
     return job
+
+
+def record_evaluation(
+    job: JobRecord, manifest_digest: str, contributors: str, summary: RoundSummary
+) -> JobRecord:
+    """Close the only round of an evaluation job."""
+    _require_running(job)
+    return replace(
+        _release_working_state(record_summaries(job, [summary])),
+        manifest_digests=job.manifest_digests.append(manifest_digest),
+        permanent_blobs=job.permanent_blobs.append(contributors),
+        phase="finished",
+    )
 
 
 def record_summaries(job: JobRecord, summaries: Sequence[RoundSummary]) -> JobRecord:

@@ -9,6 +9,7 @@ class JobSettings(msgspec.Struct, frozen=True):
     local_steps: int
     overlap: bool
     server_learning_rate: float
+    kind: str = "training"
     eligibility: dict[str, object] = {}
 
 
@@ -85,11 +86,17 @@ class ManifestDocument(msgspec.Struct, frozen=True):
     parent: str
     blocks: tuple[str, ...]
     change: ChangeDocument | None = None
+    contributors: str | None = None
+    """Of an evaluation's round, which has no change."""
+
+    def get_document_digest(self) -> str:
+        """Return that of the contributor list, or for version 0 of the descriptor."""
+        return self.change.contributors if self.change else self.contributors or self.parent
 
     def list_permanent_blobs(self) -> tuple[str, ...]:
         """Return the digests, besides the manifest's own, that a replica needs to hold this version."""
         if self.change is None:
-            return (self.parent, *self.blocks)
+            return (self.get_document_digest(), *self.blocks)
         return (self.change.patch, self.change.contributors, *filter(None, [self.change.snapshot]))
 
 

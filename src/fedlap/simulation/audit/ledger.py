@@ -52,13 +52,11 @@ def load_ledger(history: History) -> Ledger | None:
     versions: list[Version] = []
     while (announcement := announcements.get(len(versions))) and announcement.digest in documents:
         manifest = msgspec.json.decode(documents[announcement.digest], type=ManifestDocument)
-        referenced_document = documents.get(
-            manifest.change.contributors if manifest.change else manifest.parent
-        )
+        referenced_document = documents.get(manifest.get_document_digest())
         if referenced_document is None:
             break
         contributors = (
-            msgspec.json.decode(referenced_document, type=ContributorsDocument) if manifest.change else None
+            msgspec.json.decode(referenced_document, type=ContributorsDocument) if manifest.version else None
         )
         versions.append(Version(announcement.digest, manifest, contributors))
     if not versions:

@@ -87,7 +87,7 @@ class ReplicaObserver:
         documents = {}
         for digest in intact_digests:
             if manifest := self._read_manifest(digest):
-                referenced_digest = manifest.change.contributors if manifest.change else manifest.parent
+                referenced_digest = manifest.get_document_digest()
                 for name in {digest, referenced_digest} & intact_digests:
                     documents[name] = (self._blob_directory / name).read_text()
         return ReplicaInspected(time.time(), self._node_id, documents, tuple(intact_digests))

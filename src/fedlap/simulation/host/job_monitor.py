@@ -101,7 +101,11 @@ class JobMonitor:
         await self.find_leader("key_holder")
 
     async def submit_job(self, run: RunDirectory, job_id: str) -> None:
-        submission = JobSubmission(job_id, self._plan.scenario.create_job_spec(job_id), self._plan.model)
+        submission = JobSubmission(
+            job_id, spec := self._plan.scenario.create_job_spec(job_id), self._plan.model
+        )
+        if spec.kind == "evaluation":
+            submission = JobSubmission(job_id, spec)
         await self._operator.submit_job(submission, run.initial_blob_directory.joinpath)
 
     async def run_other_job(self, run: RunDirectory, job_id: str, writer: HistoryWriter) -> None:

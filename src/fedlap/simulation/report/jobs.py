@@ -30,6 +30,7 @@ class JobMeasurement(NamedTuple):
 class JobFigures(msgspec.Struct, frozen=True, kw_only=True):
     """An entry of other_jobs, until the end of the main job."""
 
+    kind: str = "training"
     effective_ratio: float | None
     counted_work: float
     rounds_committed: int
@@ -73,13 +74,14 @@ def measure_other_job(
     measurement = measure_job(plan, job_id, history, ledger, phones, max(installs, default=0) or 1)
     versions = (version for version, item in find_announcements(history).items() if item.time <= end_time)
     submit_time = min([end_time, *(item.time for item in history.get_records(JobSubmitted))])
-    round_count, work = plan.scenario.create_job_spec(job_id).rounds, measurement.work
+    spec, work = plan.scenario.create_job_spec(job_id), measurement.work
     guarantee = ledger.job.guarantee if ledger else None
     return JobFigures(
-        effective_ratio=measurement.effective_ratio,
+        kind=spec.kind,
+        effective_ratio=measurement.effective_ratio if spec.kind == "training" else None,
         counted_work=work.counted_work,
         rounds_committed=max(versions, default=0),
-        rounds_allowed=min(int((end_time - submit_time) / plan.train_seconds), round_count),
+        rounds_allowed=min(int((end_time - submit_time) / plan.train_seconds), spec.rounds),
         counted_updates=work.counted_updates,
         discarded_work=work.discarded_work,
         max_selection_factor=work.max_selection_factor,
@@ -90,7 +92,9 @@ def measure_other_job(
 
 def list_job_errors(jobs: Mapping[str, JobFigures]) -> Iterator[str]:
     for job_id, job in jobs.items():
-        if job.rounds_committed < math.floor(_MIN_COMMITTED_SHARE * job.rounds_allowed):
+        if job.kind == "evaluation" and not job.rounds_committed:
+            yield f"evaluation {job_id} did not finish"
+        elif job.rounds_committed < math.floor(_MIN_COMMITTED_SHARE * job.rounds_allowed):
             yield f"job {job_id} committed {job.rounds_committed} rounds in the time of {job.rounds_allowed}"
 
 

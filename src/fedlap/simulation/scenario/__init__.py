@@ -243,6 +243,8 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
         if self.is_synthetic:
             # A plain job's default server rate would make the patches of a long scenario smaller.
             defaults |= {"update_rms": SYNTHETIC_UPDATE_RMS, "server_learning_rate": 1.0}
+        if keys.get("kind") == "evaluation":
+            defaults |= {"baseline": f"{JOB_ID}@0", "candidate": JOB_ID}
         spec = msgspec.convert(defaults | keys, WrittenJobSpec).get_spec()
         fleet_size = max(self.fleet.count_eligible_phones(spec), spec.clients_per_round)
         return spec if "fleet_size" in keys else msgspec.structs.replace(spec, fleet_size=fleet_size)

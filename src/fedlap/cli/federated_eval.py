@@ -1,0 +1,42 @@
+"""`fedlap eval --federated`."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import typer
+
+from fedlap.cli.display import escape_text, open_progress_display
+from fedlap.cli.options import print_result, run_operator_call
+from fedlap.operations.evaluations import GroupEvaluation, evaluate_on_clients
+
+
+def _format_groups(groups: Sequence[GroupEvaluation]) -> str:
+    lines = [f"{group.value or group.job_id or 'all clients'}: {group.reason}" for group in groups]
+    lines += [f"Privacy: {text}" for text in dict.fromkeys(group.privacy for group in groups) if text]
+    return "\n".join(map(escape_text, lines))
+
+
+def run_federated_evaluation(
+    models: Sequence[str],
+    by: str | None,
+    fails_if_worse: bool,
+    profile: Path,
+    as_json: bool,
+    **settings: object,
+) -> None:
+    """Exit with status 1 without any result. With `fails_if_worse`, also if a job is worse or has none."""
+    if len(models) != 2:
+        raise typer.BadParameter(f"--federated needs a baseline and a candidate; got {len(models)} models")
+    baseline, candidate = models
+    settings = {name: value for name, value in settings.items() if value is not None}
+    with open_progress_display() as display:
+        groups = run_operator_call(
+            profile,
+            lambda client: evaluate_on_clients(
+                client, baseline, candidate, by, display.show_stage, **settings
+            ),
+        )
+    print_result(groups, _format_groups, as_json)
+    results = [group.result for group in groups if group.job_id]
+    if not any(results) or (fails_if_worse and any(item is None or item.is_worse for item in results)):
+        raise typer.Exit(1)

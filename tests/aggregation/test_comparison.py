@@ -1,0 +1,101 @@
+"""Simulated evaluation jobs, with the shipped plan, encoding, noise and estimate."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregation.accounting import compute_max_cost, compute_unit_costs
+from fedlap.aggregation.comparison import estimate_comparison
+from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
+from fedlap.aggregation.noise import generate_noise
+from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.range_check import compute_max_sum_rms
+from fedlap.aggregation.statistics import (
+    SET_WORD_COUNT,
+    compute_statistics_deviation,
+    decode_statistics,
+    encode_statistics,
+)
+from fedlap.protocol.job import Comparison
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.statistics import ClientStatistics
+from tests.coordinator.jobs import create_job
+
+DIFFERENCES = np.linspace(-2, 2, 400)
+
+
+def plan_evaluation(client_count=2000):
+    job, _ = create_job(kind="evaluation", rounds=1, clients_per_round=client_count)
+    comparison = Comparison(baseline="a@0", candidate="a@1", baseline_blocks=(), stripe_count=1)
+    return add_masking(replace(job, comparison=comparison), PrivacyPolicy(), BLANK_KEY, 10**6)
+
+
+def encode_differences(job, differences, uniform=0.5):
+    return np.array(
+        [
+            encode_statistics(job, 1, ClientStatistics(loss_difference=item), [uniform] * 10)
+            for item in differences
+        ]
+    )
+
+
+def simulate_evaluations(job, mean, deviation, run_count, held_out_share=1.0, forged_words=0):
+    """Return the population's clipped mean and improved share, and the result of each run."""
+    weights = np.exp(-(((DIFFERENCES - mean) / deviation) ** 2) / 2)
+    weights /= weights.sum()
+    uniforms, set_count = (np.arange(8) + 0.5) / 8, job.masking.evaluation_set_count
+    rows = np.concatenate([encode_differences(job, [*DIFFERENCES, None], item) for item in uniforms])
+    shares = np.tile([*held_out_share * weights, 1 - held_out_share], len(uniforms) * set_count)
+    results, client_count = [], job.spec.clients_per_round
+    for seed in range(run_count):
+        counts = np.random.default_rng(seed).multinomial(client_count, shares / shares.sum())
+        sums = generate_noise(job, seed.to_bytes(32), 1, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM).reshape(
+            -1, SET_WORD_COUNT
+        )
+        sums[:set_count] += counts.reshape(set_count, -1) @ rows
+        sums[0] += forged_words
+        results.append(estimate_comparison(job, decode_statistics(job, 1, sums, client_count), client_count))
+    clip = job.masking.gain_clip
+    return weights @ DIFFERENCES.clip(-clip, clip), weights @ (DIFFERENCES < 0), results
+
+
+@pytest.mark.parametrize(
+    ("mean", "deviation", "held_out_share"), [(0, 0.05, 1), (-0.1, 0.3, 1), (-0.4, 0.3, 1), (0.05, 0.15, 0.7)]
+)
+def test_2000_clients_at_the_default_epsilon_give_an_interval_within_0_02_that_covers(
+    mean, deviation, held_out_share
+):
+    job = plan_evaluation()
+    difference, share, results = simulate_evaluations(job, mean, deviation, 1000, held_out_share)
+    assert job.guarantee.epsilon == 0.5 and max(item.error for item in results) <= 0.02
+    assert 0.935 <= np.mean([abs(item.difference - difference) <= item.error for item in results]) <= 0.98
+    assert (
+        0.935
+        <= np.mean([abs(item.improved_share - share) <= item.improved_error for item in results])
+        <= 0.98
+    )
+
+
+def test_no_update_exceeds_the_cost_that_it_pays():
+    job = plan_evaluation()
+    rows = encode_differences(job, [*DIFFERENCES, math.inf, math.nan], uniform=0.999)
+    cost = np.square(rows).sum(axis=1).max() / compute_statistics_deviation(job.masking) ** 2
+    assert cost == pytest.approx(compute_unit_costs(job)[0]) and cost <= compute_max_cost(0.5)
+    assert (rows[-2:] == rows[-3]).all()
+
+
+@pytest.mark.parametrize(("client_count", "max_shift"), [(2000, 0.08), (700, 1.0)])
+def test_a_forger_shifts_the_result_by_at_most_the_stated_amount(client_count, max_shift):
+    job = plan_evaluation(client_count)
+    worse, better = encode_differences(job, [1, -1])
+    direction = (worse - better) == (worse - better).max()
+    words = direction * round(math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(job.masking))
+    honest, forged = (simulate_evaluations(job, -0.1, 0.3, 200, forged_words=item)[2] for item in (0, words))
+    for before, after in zip(honest, forged, strict=True):
+        assert 0 < after.difference - before.difference <= after.max_forger_shift <= max_shift
+
+
+def test_clients_without_held_out_chats_give_no_result():
+    assert not any(simulate_evaluations(plan_evaluation(), 0, 0.3, 50, held_out_share=0)[2])
