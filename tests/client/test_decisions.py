@@ -14,6 +14,7 @@ from fedlap.client.state.pacing import Pacer, RateEstimator, StepProgress
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.codec.update import compute_update_size
 from fedlap.protocol.device_messages import AggregatorAddress, CheckInReply, LinkRates, PaceReport
+from fedlap.protocol.errors import IntegrityError
 from tests.client.machine import BLOCK_COUNT, PARAMETER_COUNT, create_chain
 from tests.support.masking import MaskedJob
 
@@ -206,6 +207,13 @@ def test_model_check_sees_corruption_that_a_correction_overwrites() -> None:
         check.check_block(block)
         blocks[block][:] = 7
     assert check.check_all_blocks() == {0}
+
+
+def test_model_check_reports_a_block_whose_read_finds_corruption() -> None:
+    def read_block(block):
+        raise IntegrityError("a tensor has changed")
+
+    assert ModelCheck(read_block, [b"fingerprint"]).check_all_blocks() == {0}
 
 
 def test_slow_processor_keeps_no_jitter_allowance_before_a_width_that_can_shrink() -> None:

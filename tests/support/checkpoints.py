@@ -7,6 +7,8 @@ import tokenizers
 import torch
 import transformers
 
+# The native engine needs multiples of 64, so models of the default sizes train with PyTorch.
+ENGINE_SIZES = {"hidden_size": 64, "intermediate_size": 192, "head_dim": 64}
 END_OF_TURN = "<|im_end|>"
 CHATML_TEMPLATE = (
     "{% for message in messages %}"
@@ -29,24 +31,21 @@ def create_tokenizer(chat_template: str | None = CHATML_TEMPLATE):
 
 
 def create_checkpoint(
-    directory: Path, family: str = "llama", dtype: str = "bfloat16", layer_count: int = 3, **save_options
+    directory: Path,
+    family: str = "llama",
+    dtype: str = "bfloat16",
+    layer_count: int = 3,
+    settings=None,
+    **save_options,
 ) -> Path:
     """Save a random model with tied embeddings. The gpt2 family has no chat template."""
     common = {"vocab_size": 264, "bos_token_id": 256, "eos_token_id": 257, "initializer_range": 0.1}
     if family == "gpt2":
         config = transformers.GPT2Config(n_embd=32, n_head=2, n_layer=layer_count, n_positions=96, **common)
     else:
-        config = transformers.AutoConfig.for_model(
-            family,
-            hidden_size=32,
-            intermediate_size=64,
-            num_attention_heads=2,
-            num_key_value_heads=1,
-            head_dim=16,
-            num_hidden_layers=layer_count,
-            tie_word_embeddings=True,
-            **common,
-        )
+        common |= {"hidden_size": 32, "intermediate_size": 64, "head_dim": 16, "tie_word_embeddings": True}
+        common |= {"num_attention_heads": 2, "num_key_value_heads": 1, "num_hidden_layers": layer_count}
+        config = transformers.AutoConfig.for_model(family, **common | (settings or {}))
     torch.manual_seed(0)
     model = transformers.AutoModelForCausalLM.from_config(config, dtype=getattr(torch, dtype))
     model.save_pretrained(directory, **save_options)

@@ -120,6 +120,14 @@ def _compute_rope_frequencies(settings: _Settings) -> list[float]:
     return list(rope.scale_frequencies(rope.rope_theta ** -np.linspace(0, 1, head_size // 2, endpoint=False)))
 
 
+def list_slots(model_type: str, layer_count: int) -> dict[str, Slot]:
+    return {name: (0, role) for name, role in _MODEL_ROLES.items()} | {
+        f"model.layers.{layer}.{name}": (layer, role)
+        for layer in range(layer_count)
+        for name, role in (_LAYER_ROLES | _EXTRA_LAYER_ROLES[model_type]).items()
+    }
+
+
 def read_architecture(asset_directory: Path, tensor_names: Collection[str]) -> tuple[Config, dict[str, Slot]]:
     """Return the engine's configuration, and the slot of each of `tensor_names`."""
     try:
@@ -129,11 +137,7 @@ def read_architecture(asset_directory: Path, tensor_names: Collection[str]) -> t
         raise UnsupportedModelError(f"{CONFIG_FILE_NAME}: {error}") from error
     if settings.use_sliding_window or settings.attention_bias or settings.mlp_bias or not settings.is_causal:
         raise UnsupportedModelError("it sets use_sliding_window, attention_bias, mlp_bias or is_causal")
-    slots = {name: (0, role) for name, role in _MODEL_ROLES.items()} | {
-        f"model.layers.{layer}.{name}": (layer, role)
-        for layer in range(settings.num_hidden_layers)
-        for name, role in (_LAYER_ROLES | _EXTRA_LAYER_ROLES[settings.model_type]).items()
-    }
+    slots = list_slots(settings.model_type, settings.num_hidden_layers)
     optional_names = {"lm_head.weight"} if settings.tie_word_embeddings else set()
     if other_names := (slots.keys() ^ tensor_names) - optional_names:
         raise UnsupportedModelError(
