@@ -30,10 +30,11 @@ class Arena {
     return static_cast<Element*>(allocate_bytes(count * Index(sizeof(Element))));
   }
 
-  // A cache line between the rows keeps a column from mapping to a single cache set.
+  // A stride of an odd number of cache lines spreads a column over all cache sets.
   template <class Element = float>
   MatrixView<Element> allocate_matrix(Index row_count, Index column_count) {
-    const Index stride = column_count + kCacheLineBytes / Index(sizeof(Element));
+    constexpr Index kLineElements = kCacheLineBytes / sizeof(Element);
+    const Index stride = (divide_rounding_up(column_count, kLineElements) | 1) * kLineElements;
     return {allocate_array<Element>(row_count * stride), row_count, column_count, stride};
   }
 

@@ -27,7 +27,7 @@ std::array<Projection, 3> list_projections(const Context& context, Index layer,
 void compute_projections(const Context& context, Index layer, Matrix hidden,
                          const Projections<float>& output) {
   const Arena::Scope scope(context.arena);
-  const QuantisedMatrix input =
+  const ProductInput input =
       normalise_and_quantise(context, context.get_parameter(layer, FEDLAP_ATTENTION_NORM), hidden);
   const auto projections = list_projections(context, layer, output);
   // The strips of the keys or the values alone would be too few for the threads.

@@ -10,7 +10,7 @@ QuantisedMatrix compute_swiglu(const Context& context, Index layer, Matrix hidde
   const Kernels& kernels = context.kernels;
   const Index token_count = context.token_count, feature_count = context.config.intermediate_size;
   save_rows(context, hidden, saved.input);
-  const QuantisedMatrix input =
+  const ProductInput input =
       normalise_and_quantise(context, context.get_parameter(layer, FEDLAP_FEED_FORWARD_NORM), hidden);
   const QuantisedMatrix output = context.arena.allocate_quantised(token_count, feature_count);
   // One task takes a strip from the products to int8, so the wide activations never leave the cache as
@@ -42,7 +42,7 @@ QuantisedMatrix compute_swiglu(const Context& context, Index layer, Matrix hidde
 void run_feed_forward(const Context& context, Index layer, Matrix hidden,
                       const FeedForwardActivations& saved) {
   const Arena::Scope scope(context.arena);
-  add_linear(context, compute_swiglu(context, layer, hidden, saved),
+  add_linear(context, {compute_swiglu(context, layer, hidden, saved)},
              context.get_parameter(layer, FEDLAP_DOWN), hidden);
 }
 

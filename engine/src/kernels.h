@@ -27,6 +27,7 @@ struct Kernels {
   float (*find_max_magnitude)(const float* values, Index count);
   void (*encode_bfloat16)(const float* values, Index count, uint16_t* output);
   void (*quantise_rows)(Matrix input, const float* column_factors, QuantisedMatrix output);
+  float (*sum_groups)(QuantisedMatrix token_groups, const float* column_factors);
 
   // kernels/integer_product.h and kernels/float_product.h
   fedlap_multiply_function multiply_codes;

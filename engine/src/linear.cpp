@@ -25,6 +25,14 @@ fedlap_product describe_product(QuantisedMatrix input, MatrixView<int8_t> weight
   return product;
 }
 
+void append_outlier_weights(const Index* outlier_columns, MatrixView<int8_t> codes) {
+  for (Index row = 0; row < codes.row_count; ++row) {
+    int8_t* group = codes[row] + codes.column_count;
+    std::fill_n(group, kGroupSize, 0);
+    for (Index index = 0; index < kOutlierCount; ++index) group[index] = codes[row][outlier_columns[index]];
+  }
+}
+
 Matrix compute_gradient_columns(const Context& context, OutputGradient gradient, Index first, Index count,
                                 Arena& scratch) {
   const Matrix values = gradient.values.slice_columns(first, count);
@@ -36,35 +44,21 @@ Matrix compute_gradient_columns(const Context& context, OutputGradient gradient,
 
 }  // namespace
 
-void quantise_input_row(const Context& context, float* values, Index row, QuantisedMatrix output) {
-  const Index last_row = output.column_count - 1, feature_count = output.row_count * kGroupSize;
-  if (row == last_row) return;
-  context.kernels.quantise_rows({values, 1, feature_count}, nullptr, output.slice_columns(row, 1));
-  if (row > 0) return;
-  for (Index first = 0; first < feature_count; first += kGroupSize) {
-    const QuantisedMatrix groups = slice_features(output, first, kGroupSize);
-    float errors[kGroupSize];
-    for (Index index = 0; index < kGroupSize; ++index) {
-      errors[index] = values[first + index] - groups.data->scale * float(groups.data->codes[index]);
-    }
-    context.kernels.quantise_rows({errors, 1, kGroupSize}, nullptr, groups.slice_columns(last_row, 1));
-  }
-}
-
 WeightRows allocate_weight_rows(Parameter weights, Index first_row, Index max_row_count, Arena& arena) {
   const fedlap_tensor& tensor = weights.tensor->get_description();
   const Index row_count = std::min(max_row_count, round_up(tensor.row_count, kGroupSize) - first_row);
-  return {first_row, arena.allocate_matrix<int8_t>(row_count, tensor.column_count),
-          arena.allocate_array<float>(row_count)};
+  const auto codes = arena.allocate_matrix<int8_t>(row_count, tensor.column_count + kGroupSize);
+  return {first_row, codes.slice_columns(0, tensor.column_count), arena.allocate_array<float>(row_count)};
 }
 
 void read_strip(Parameter weights, const WeightRows& strip, Arena& scratch) {
   weights.tensor->read_codes(strip.first_row, weights.trained_values, strip.codes, strip.scales, scratch);
 }
 
-void multiply_by_rows(const Context& context, QuantisedMatrix input, const WeightRows& rows, Matrix output,
-                      OutputMode mode) {
-  fedlap_product product = describe_product(input, rows.codes, output, mode);
+void multiply_by_rows(const Context& context, const ProductInput& input, const WeightRows& rows,
+                      Matrix output, OutputMode mode) {
+  if (input.outlier_columns) append_outlier_weights(input.outlier_columns, rows.codes);
+  fedlap_product product = describe_product(input.groups, rows.codes, output, mode);
   product.output_scales = rows.scales;
   context.kernels.multiply_codes(&product);
   float* correction = output[output.row_count - 1];
@@ -72,7 +66,7 @@ void multiply_by_rows(const Context& context, QuantisedMatrix input, const Weigh
   std::fill_n(correction, output.column_count, 0.0f);
 }
 
-void multiply_by_strip(const Context& context, QuantisedMatrix input, Parameter weights, Index first_row,
+void multiply_by_strip(const Context& context, const ProductInput& input, Parameter weights, Index first_row,
                        Matrix output, OutputMode mode, Arena& scratch) {
   const Arena::Scope scope(scratch);
   const WeightRows strip = allocate_weight_rows(weights, first_row, output.column_count, scratch);
@@ -80,7 +74,7 @@ void multiply_by_strip(const Context& context, QuantisedMatrix input, Parameter 
   multiply_by_rows(context, input, strip, output, mode);
 }
 
-void add_linear(const Context& context, QuantisedMatrix input, Parameter weights, Matrix output) {
+void add_linear(const Context& context, const ProductInput& input, Parameter weights, Matrix output) {
   context.pool.run_ranges(output.column_count, kStripRows, [&](Index first, Index count, Arena& scratch) {
     multiply_by_strip(context, input, weights, first, output.slice_columns(first, count),
                       OutputMode::kAccumulate, scratch);

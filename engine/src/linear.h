@@ -1,14 +1,15 @@
 // Products with stored matrices, which are converted to int8 a few rows at a time.
 #pragma once
 
-#include "context.h"
+#include "product_input.h"
 
 namespace fedlap {
 
 // The backward product converts this many rows, and then divides their columns among the threads.
 constexpr Index kSlabRows = 8 * kStripRows;
 
-// Consecutive rows of a matrix, padded with zeros to a multiple of kGroupSize.
+// Consecutive rows of a matrix, padded with zeros to a multiple of kGroupSize. Each is followed by the space
+// for one group, to which multiply_by_rows copies the weights of ProductInput.outlier_columns.
 struct WeightRows {
   Index first_row;
   MatrixView<int8_t> codes;
@@ -25,22 +26,18 @@ struct OutputGradient {
   QuantisedMatrix factors = {};
 };
 
-// Quantises one row of a product's input. Every token attends to the first, whose rounding errors therefore
-// never average out. So the last row, which is padding, gets those errors, and multiply_by_rows adds its
-// product to the first row's.
-void quantise_input_row(const Context& context, float* values, Index row, QuantisedMatrix output);
 // Allocates the rows from first_row on: max_row_count, or fewer at the end of the matrix.
 WeightRows allocate_weight_rows(Parameter weights, Index first_row, Index max_row_count, Arena& arena);
 void read_strip(Parameter weights, const WeightRows& strip, Arena& scratch);
 // Computes input * rows^T on the calling thread.
-void multiply_by_rows(const Context& context, QuantisedMatrix input, const WeightRows& rows, Matrix output,
-                      OutputMode mode);
+void multiply_by_rows(const Context& context, const ProductInput& input, const WeightRows& rows,
+                      Matrix output, OutputMode mode);
 // All three for the strip from first_row on, which has a row for each column of `output`.
-void multiply_by_strip(const Context& context, QuantisedMatrix input, Parameter weights, Index first_row,
+void multiply_by_strip(const Context& context, const ProductInput& input, Parameter weights, Index first_row,
                        Matrix output, OutputMode mode, Arena& scratch);
 
 // The others use all threads. This one adds input * weights^T to `output`.
-void add_linear(const Context& context, QuantisedMatrix input, Parameter weights, Matrix output);
+void add_linear(const Context& context, const ProductInput& input, Parameter weights, Matrix output);
 // Computes gradient * slab.codes, so `gradient` must include slab.scales.
 void multiply_by_slab(const Context& context, QuantisedMatrix gradient, const WeightRows& slab, Matrix output,
                       OutputMode mode);

@@ -17,6 +17,7 @@ struct Softmax {
   float label_logit = 0;
   float maximum = kMaskedLogit;  // Of the other logits.
   float sum = 0;                 // Of exp(logit - maximum) over them.
+  float quantised_sum = 0;       // The same after the rounding to int8, which loses the smallest terms.
 
   double compute_log_total() const {
     const double offset = std::max(label_logit, maximum);
@@ -26,7 +27,7 @@ struct Softmax {
 
 struct OutputState {
   Parameter weights;
-  QuantisedMatrix input;
+  ProductInput input;
   std::vector<Softmax> softmaxes;
   Matrix
       weighted_rows;  // The sum of exp(logit - maximum) times the logit's row. It has data only in training.
@@ -44,6 +45,7 @@ void update_softmax(const Context& context, OutputState& state, Index target, co
   const float decay = std::exp(softmax.maximum - maximum);
   softmax.sum = softmax.sum * decay + context.kernels.exponentiate_values(logits, count, maximum);
   softmax.maximum = maximum;
+  softmax.quantised_sum *= decay;
   if (state.weighted_rows.data && decay != 1) {
     float* row = state.weighted_rows[target];
     for (Index index = 0; index < state.weighted_rows.column_count; ++index) row[index] *= decay;
@@ -53,7 +55,7 @@ void update_softmax(const Context& context, OutputState& state, Index target, co
 void process_slab(const Context& context, OutputState& state, Index first_row) {
   const Arena::Scope scope(context.arena);
   const WeightRows slab = allocate_weight_rows(state.weights, first_row, kSlabRows, context.arena);
-  const Matrix logits = context.arena.allocate_matrix(state.input.column_count, slab.codes.row_count);
+  const Matrix logits = context.arena.allocate_matrix(state.input.groups.column_count, slab.codes.row_count);
   const QuantisedMatrix exponentials =
       context.arena.allocate_quantised(logits.row_count, logits.column_count);
   context.pool.run_ranges(logits.column_count, kStripRows, [&](Index first, Index count, Arena& scratch) {
@@ -62,10 +64,12 @@ void process_slab(const Context& context, OutputState& state, Index first_row) {
     multiply_by_rows(context, state.input, strip, logits.slice_columns(first, count), OutputMode::kOverwrite);
   });
   context.run_rows(logits.row_count, [&](Index target) {
-    if (target < Index(state.softmaxes.size())) update_softmax(context, state, target, slab, logits[target]);
-    if (context.training)
-      context.kernels.quantise_rows(logits.slice_rows(target, 1), slab.scales,
-                                    exponentials.slice_columns(target, 1));
+    const bool is_padding = target >= Index(state.softmaxes.size());
+    if (!is_padding) update_softmax(context, state, target, slab, logits[target]);
+    if (!context.training) return;
+    const QuantisedMatrix groups = exponentials.slice_columns(target, 1);
+    context.kernels.quantise_rows(logits.slice_rows(target, 1), slab.scales, groups);
+    if (!is_padding) state.softmaxes[target].quantised_sum += context.kernels.sum_groups(groups, slab.scales);
   });
   if (context.training)
     multiply_by_slab(context, exponentials, slab, state.weighted_rows, OutputMode::kAccumulate);
@@ -81,9 +85,12 @@ void subtract_label_rows(const Context& context, const OutputState& state) {
           const Softmax& softmax = state.softmaxes[target];
           const auto factor = float(std::exp(softmax.maximum - softmax.compute_log_total()));
           state.weights.tensor->read_floats(context.batch.targets[target].label, nullptr, label_row, scratch);
+          // What all rows have in common cancels only if both terms have the same total weight.
+          const float correction = softmax.quantised_sum > 0 ? softmax.sum / softmax.quantised_sum : 1;
           float* row = state.weighted_rows[target];
-          for (Index index = 0; index < hidden_size; ++index)
-            row[index] = factor * (row[index] - softmax.sum * label_row[index]);
+          for (Index index = 0; index < hidden_size; ++index) {
+            row[index] = factor * (correction * row[index] - softmax.sum * label_row[index]);
+          }
         }
       });
 }

@@ -1,19 +1,11 @@
 #include "row_operations.h"
 
-#include "linear.h"
-
 namespace fedlap {
 
 namespace {
 
 Index get_length(Parameter vector) {
   return vector.tensor->get_description().column_count;
-}
-
-const float* read_vector(const Context& context, Parameter vector) {
-  float* values = context.arena.allocate_array<float>(get_length(vector));
-  vector.tensor->read_floats(0, vector.trained_values, values, context.arena);
-  return values;
 }
 
 // Adds the trained runs of the whole vector's gradient.
@@ -26,6 +18,12 @@ void add_vector_gradient(const Context& context, Parameter vector, const float* 
 }
 
 }  // namespace
+
+const float* read_vector(const Context& context, Parameter vector) {
+  float* values = context.arena.allocate_array<float>(get_length(vector));
+  vector.tensor->read_floats(0, vector.trained_values, values, context.arena);
+  return values;
+}
 
 void save_rows(const Context& context, Matrix input, Bfloat16Matrix output) {
   if (!output.data) return;
@@ -44,26 +42,6 @@ void add_rows(const Context& context, Matrix input, Matrix output) {
   context.run_rows(input.row_count, [&](Index row) {
     context.kernels.add_scaled(input[row], 1, input.column_count, output[row]);
   });
-}
-
-QuantisedMatrix quantise_matrix(const Context& context, Matrix input) {
-  const QuantisedMatrix output = context.arena.allocate_quantised(input.row_count, input.column_count);
-  context.run_rows(input.row_count, [&](Index row) { quantise_input_row(context, input[row], row, output); });
-  return output;
-}
-
-QuantisedMatrix normalise_and_quantise(const Context& context, Parameter weights, Matrix input) {
-  const QuantisedMatrix output = context.arena.allocate_quantised(input.row_count, input.column_count);
-  const float* weight_values = read_vector(context, weights);
-  context.pool.run_ranges(input.row_count, kTaskTokens, [&](Index first, Index count, Arena& scratch) {
-    float* normalised = scratch.allocate_array<float>(input.column_count);
-    for (Index row = first; row < first + count; ++row) {
-      context.kernels.apply_norm(input[row], weight_values, input.column_count, context.config.norm_epsilon,
-                                 normalised);
-      quantise_input_row(context, normalised, row, output);
-    }
-  });
-  return output;
 }
 
 void add_bias(const Context& context, Parameter bias, Matrix values) {

@@ -9,8 +9,7 @@ namespace fedlap {
 void save_rows(const Context& context, Matrix input, Bfloat16Matrix output);
 void restore_rows(const Context& context, Bfloat16Matrix input, Matrix output);
 void add_rows(const Context& context, Matrix input, Matrix output);
-QuantisedMatrix quantise_matrix(const Context& context, Matrix input);
-QuantisedMatrix normalise_and_quantise(const Context& context, Parameter weights, Matrix input);
+const float* read_vector(const Context& context, Parameter vector);
 
 // These do nothing if the model lacks the parameter.
 void add_bias(const Context& context, Parameter bias, Matrix values);

@@ -59,11 +59,12 @@ def test_examples_of_several_passes_give_the_sum_of_their_separate_gradients(gol
 @pytest.mark.parametrize("is_truncated", [False, True])
 def test_changed_file_fails_the_pass_and_the_read(golden, tmp_path, part, is_truncated):
     model, tensor = golden.create_model(), golden.tensors[1, Role.UP]
+    expected_losses = model.compute_losses(golden.examples, Options())
     data = bytearray(getattr(tensor, part).tobytes())
     (path := tmp_path / "tensor").write_bytes(b"abc" + data)
     with path.open("rb") as file:
         model.set_tensor(1, Role.UP, dataclasses.replace(tensor, **{part: FileRange(file, 3, len(data))}))
-        assert model.compute_losses(golden.examples, Options()) == pytest.approx(golden.losses, rel=0.005)
+        assert model.compute_losses(golden.examples, Options()) == expected_losses
         data[-1] ^= 1
         path.write_bytes(b"abc" + data[: len(data) - is_truncated])
         message = "end of file" if is_truncated else "UP of layer 1 has changed"

@@ -55,5 +55,19 @@ void quantise_rows(Matrix input, const float* column_factors, QuantisedMatrix ou
   }
 }
 
+// Returns the sum of one row as quantise_rows has rounded it, without its column_factors.
+float sum_groups(QuantisedMatrix token_groups, const float* column_factors) {
+  float sums[kGroupSize] = {}, total = 0;
+  for (Index row = 0; row < token_groups.row_count; ++row, column_factors += kGroupSize) {
+    const Group& group = *token_groups[row];
+    for (Index index = 0; index < kGroupSize; ++index) {
+      sums[index] += group.scale * float(group.codes[index]) / column_factors[index];
+    }
+  }
+#pragma omp simd reduction(+ : total)
+  for (Index index = 0; index < kGroupSize; ++index) total += sums[index];
+  return total;
+}
+
 }  // namespace
 }  // namespace fedlap

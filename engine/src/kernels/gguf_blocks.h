@@ -34,7 +34,8 @@ ALWAYS_INLINE float read_scale(const uint8_t* bytes) {
 // Returns the bits of each byte from `first_bit` on.
 template <class Codes>
 ALWAYS_INLINE Codes read_bits(const uint8_t* bytes, int first_bit, int bit_count) {
-  return load_unaligned<Codes>(bytes) >> first_bit & uint16_t(((1 << bit_count) - 1) * kBothBytes);
+  const auto mask = uint16_t(((1 << bit_count) - 1) * kBothBytes);
+  return load_unaligned<Codes>(bytes) >> first_bit & mask;
 }
 
 // Returns the low halves of 16 bytes, and then their high halves.

@@ -22,6 +22,7 @@ constexpr Kernels create_kernels() {
   kernels.find_max_magnitude = find_max_magnitude;
   kernels.encode_bfloat16 = encode_bfloat16;
   kernels.quantise_rows = quantise_rows;
+  kernels.sum_groups = sum_groups;
   kernels.multiply_codes = multiply_codes;
   kernels.multiply_floats = multiply_floats;
   kernels.transpose_floats = transpose_floats;
