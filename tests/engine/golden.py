@@ -43,7 +43,7 @@ def create_stored_rows(tensor_type, shape, generator):
 
 
 def create_examples(generator):
-    """Return examples with a shared prefix, a duplicate, one that is a prefix, and one that shares nothing."""
+    """Return examples with a shared prefix, a duplicate, a mere prefix, and one that shares nothing."""
     tokens = generator.integers(CONFIG.vocabulary_size, size=70)
     tokens[-1] = CONFIG.vocabulary_size - 1
     branch = np.concatenate([tokens[:37], generator.integers(CONFIG.vocabulary_size, size=6)])
