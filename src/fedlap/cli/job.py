@@ -15,6 +15,7 @@ from fedlap.cli.options import (
     require_extra,
     run_operator_call,
 )
+from fedlap.cli.rehearse import rehearse_job
 
 app = typer.Typer(help="Validate, submit, observe, control and export jobs.", no_args_is_help=True)
 
@@ -61,6 +62,9 @@ def validate_job(
     typer.echo(text, err=as_json)
     job = validate_job_file(job_file, inspect_model, reply, has_key_holders=reply is not None)
     print_result(job, format_descriptor, as_json)
+
+
+app.command("rehearse")(rehearse_job)
 
 
 @app.command("submit")

@@ -50,7 +50,7 @@ class RehearsalSettings(msgspec.Struct, frozen=True, kw_only=True):
     link_mbit_s: Annotated[float, msgspec.Meta(ge=0.01, le=1e5)] = 10.0
     """Download rate of the median phone."""
     harmful_share: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.0
-    """Of each round's updates. They reverse a client's gradient, at the largest RMS that is accepted."""
+    """Harmful updates per honest one. They reverse a client's gradient, at the largest accepted RMS."""
 
 
 class RunSettings(NamedTuple):
