@@ -134,6 +134,7 @@ class Session:
                     await self._client.run()
             finally:
                 self._recorder.record_invitation(None)
+                context.encoders.clear()
 
     def _observe_event(self, event: events.Event) -> None:
         self._recorder.record_event(event)
