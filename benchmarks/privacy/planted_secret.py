@@ -39,6 +39,7 @@ from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.privacy import FULL_NORM_FACTOR
 from fedlap.rehearsal.model_state import BaseModel, ModelState
 from fedlap.rehearsal.workers import Worker, WorkerPool
+from fedlap.training.backend_choice import BackendOptions
 from fedlap.training.chats.formats import parse_chat
 from fedlap.training.update_rules import GradientRoot
 
@@ -206,7 +207,7 @@ def observe_job(arguments, directory):
     chats += [[create_chat(code)] for code in generator.choice(10**6, CANDIDATE_COUNT, replace=False)]
     numbers = list(itertools.islice(list_norm_factors(job), arguments.max_rounds))
     print(f"Noise multiplier {job.masking.noise_multiplier:.3g}, {len(numbers)} rounds", flush=True)
-    with WorkerPool(arguments.processes, job, base, []) as workers:
+    with WorkerPool(arguments.processes, job, base, [], BackendOptions()) as workers:
         for number in numbers:
             block, parties = job.get_block(number), Parties(job)
             gradients = np.array(workers.map_tasks(compute_gradient, [(block, item) for item in chats]))

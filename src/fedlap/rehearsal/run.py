@@ -1,6 +1,5 @@
 """Runs a rehearsal: the fleet's participation first, and then the rounds' training."""
 
-import os
 import random
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -25,7 +24,9 @@ from fedlap.rehearsal.proxy_data import ProxyData, load_proxy_data
 from fedlap.rehearsal.results import CurvePoint, Rehearsal, render_results
 from fedlap.rehearsal.settings import RehearsalSettings, RunSettings, list_runs
 from fedlap.rehearsal.workers import ClientTask, Worker, WorkerPool
+from fedlap.runtime.cpus import count_usable_cpus
 from fedlap.storage.scratch import open_scratch_directory
+from fedlap.training.backend_choice import BackendOptions
 from fedlap.training.memorisation import MemorisationGuard
 
 
@@ -99,7 +100,8 @@ def _rehearse_run(
     model, settings, round_count = ModelState(base, job), run.rehearsal, job.spec.rounds
     task_count = min(settings.trained_clients, job.max_cohort_size) + bool(settings.harmful_share)
     evaluated_rounds = set(np.linspace(0, round_count, settings.evaluation_count + 1).round().tolist())
-    with WorkerPool(min(process_count, task_count), model.job, base, data.held_out_chats) as workers:
+    process_count, options = min(process_count, task_count), BackendOptions(settings.backend)
+    with WorkerPool(process_count, model.job, base, data.held_out_chats, options) as workers:
         report_progress("Scheduling the modelled fleet", 0, round_count)
         fleet = simulate_participation(job, run)
         report_progress("Evaluating version 0", 0, round_count)
@@ -154,7 +156,7 @@ def rehearse_job(
     if page_path is not None and not (Path(page_path).suffix == ".html" and Path(page_path).parent.is_dir()):
         raise InvalidInputError(f"the page {page_path} must end in .html, and be in an existing directory")
     data = load_proxy_data(Path(data_path), Path(eval_path) if eval_path else None)
-    process_count = process_count or len(os.sched_getaffinity(0))
+    process_count = process_count or count_usable_cpus()
 
     def report_run(stage: str, completed_count: int, total_count: int | None) -> None:
         prefix = f"Run {len(results) + 1} of {len(runs)}: " if len(runs) > 1 else ""

@@ -4,7 +4,7 @@ import difflib
 import itertools
 import math
 from collections.abc import Mapping, Sequence
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -41,6 +41,7 @@ _FLEET_KEYS = (
 class RehearsalSettings(msgspec.Struct, frozen=True, kw_only=True):
     trained_clients: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 8
     """At most this many clients of a round train. Their updates stand for those of the whole cohort."""
+    backend: Literal["auto", "engine", "pytorch"] = "auto"
     evaluation_count: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 10
     """Points of the loss curve after version 0."""
     block_parameters: Annotated[int, msgspec.Meta(ge=1, le=10**9)] | None = None
@@ -89,6 +90,10 @@ def _create_run(values: Mapping[str, Any], swept_values: dict[str, Any]) -> RunS
 
     spec = convert_values(WrittenJobSpec, JobSpec.__struct_fields__).get_spec()
     validate_new_spec(spec)
+    if spec.kind != "training":
+        raise InvalidInputError(
+            f'a job of kind = "{spec.kind}" trains nothing to rehearse: use `fedlap eval`'
+        )
     spec = replace(spec, fleet_size=spec.fleet_size or _DEFAULT_COHORTS_PER_FLEET * spec.clients_per_round)
     rehearsal = convert_values(RehearsalSettings, RehearsalSettings.__struct_fields__)
     has_windows = spec.fleet_size >= _MIN_COHORTS_FOR_WINDOWS * spec.clients_per_round

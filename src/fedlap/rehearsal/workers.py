@@ -10,6 +10,7 @@ import signal
 import threading
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future, ProcessPoolExecutor
+from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -25,6 +26,7 @@ from fedlap.protocol.work import count_step_tokens
 from fedlap.rehearsal.cohort_mean import compute_terms
 from fedlap.rehearsal.model_state import BaseModel
 from fedlap.rehearsal.participation import CountedUpdate
+from fedlap.training.backend_choice import BackendOptions
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.chats.formats import Chat
 from fedlap.training.dataset import ClientDataset
@@ -69,14 +71,21 @@ class _CohortTrainer(ChatTrainer):
 
 
 class Worker:
-    def __init__(self, job: JobDescriptor, base: BaseModel, held_out_chats: list[Chat], share: slice) -> None:
+    def __init__(
+        self,
+        job: JobDescriptor,
+        base: BaseModel,
+        held_out_chats: list[Chat],
+        options: BackendOptions,
+        share: slice,
+    ) -> None:
         """`share` selects this worker's held-out chats and prompts for drift."""
         self.job = job
         self._blocks = [base.read_block(block) for block in range(len(job.layout.blocks))]
         self.evaluator = BlockEvaluator(job, base.asset_directory, self._blocks, held_out_chats, share)
         self._chat_path = base.asset_directory / f"chats-{share.start}.jsonl"
         self._chat_path.write_bytes(b"")
-        self.trainer = _CohortTrainer(self._chat_path)
+        self.trainer = _CohortTrainer(self._chat_path, backend_options=replace(options, thread_count=1))
         self.trainer.load_model(job, base.asset_directory, self._blocks.__getitem__)
 
     def write_block(self, block: int, bits: BlockBits) -> None:
@@ -144,7 +153,12 @@ class WorkerPool(contextlib.ExitStack):
     """The workers load their models in the background until the first call."""
 
     def __init__(
-        self, process_count: int, job: JobDescriptor, base: BaseModel, held_out_chats: Sequence[Chat]
+        self,
+        process_count: int,
+        job: JobDescriptor,
+        base: BaseModel,
+        held_out_chats: Sequence[Chat],
+        options: BackendOptions,
     ) -> None:
         super().__init__()
         context = multiprocessing.get_context("spawn")
@@ -153,7 +167,9 @@ class WorkerPool(contextlib.ExitStack):
             for _ in range(process_count)
         ]
         self._startups: list[Future[None]] = [
-            executor.submit(_create_worker, job, base, held_out_chats, slice(index, None, process_count))
+            executor.submit(
+                _create_worker, job, base, held_out_chats, options, slice(index, None, process_count)
+            )
             for index, executor in enumerate(self._executors)
         ]
 
