@@ -17,9 +17,9 @@ from pathlib import Path
 from statistics import NormalDist
 
 import numpy as np
-from benchmarks.quality.server import DEFAULT_MODEL, Dialogues, encode_chats
 
 from benchmarks.privacy.parties import Parties, open_mask_seed, plan_masking, run_range_check
+from benchmarks.quality import DEFAULT_MODEL, Dialogues, encode_chats
 from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.allowance import Allowance
 from fedlap.aggregation.keystream import sample_words
@@ -216,7 +216,7 @@ def observe_job(arguments, directory):
             updates = compute_updates(job, block, background)
             payloads = [parties.encode_update(number, update, generator) for update in updates]
             server.apply_mean(block, parties.release_mean(number, payloads, arguments.clients))
-            workers.call_all(Worker.write_block, block, server.blocks[block])
+            workers.call_workers(Worker.write_block, block, server.blocks[block])
     observer.print_results()
 
 

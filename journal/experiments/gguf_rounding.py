@@ -1,6 +1,8 @@
 """The share of a job's gain that each way of rounding keeps in a Q4_0 file. See gguf-export.md.
 
 python -m journal.experiments.gguf_rounding MODEL.gguf DIALOGUES.json.gz CHATS.jsonl 'SETTINGS'
+
+Run it at commit 3d5b1d17: `fedlap job rehearse` has replaced the benchmark since.
 """
 
 import sys

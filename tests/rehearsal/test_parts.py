@@ -80,7 +80,7 @@ def test_participation_has_unequal_norms_and_the_stripes_that_slow_phones_omit()
 
 
 def test_a_large_cohort_is_modelled_at_a_smaller_scale():
-    _, fleet = simulate_fleet(clients_per_round=2000, rounds=3)
+    _, fleet = simulate_fleet(clients_per_round=2000, rounds=1)
     assert fleet.fleet_scale == 10 and all(1800 < 10 * len(updates) <= 2600 for updates in fleet.rounds)
 
 

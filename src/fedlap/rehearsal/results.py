@@ -13,7 +13,7 @@ _FIGURE_FORMATS = {
     "final_loss": ".4f",
     "drift": ".3f",
     "hours": ",.2f",
-    "phone_hours": ",.1f",
+    "phone_hours": ",.2f",
     "phone_count": ",",
     "upload_bytes_per_phone": ",",
     "download_bytes_per_phone": ",",

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from fedlap.aggregation.planning import describe_privacy
+from fedlap.client.trainer import ModelLoadError
 from fedlap.codec.kernels import Floats
 from fedlap.operations.job_file import load_job_file, require_model
 from fedlap.operations.jobs import ReportProgress, ignore_progress
@@ -169,6 +170,8 @@ def rehearse_job(
         for run, job in zip(runs, jobs, strict=True):
             try:
                 results.append(_rehearse_run(run, job, base, data, process_count, report_run))
+            except ModelLoadError as error:
+                raise InvalidInputError(str(error)) from None
             except BrokenExecutor as error:
                 raise FedlapError(
                     "a training process ended, possibly for lack of memory: lower --processes"

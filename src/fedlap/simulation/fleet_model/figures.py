@@ -53,7 +53,7 @@ class Figures:
         counted_steps = self.steps_by_client.total()
         counted_work = self.best_steps / (spec.rounds * spec.clients_per_round * spec.local_steps)
         train_seconds = sum(service.block_seconds[block] for block in service.descriptor.schedule)
-        periods = [later - earlier for earlier, later in itertools.pairwise(self.commit_times)]
+        periods = [later - earlier for earlier, later in itertools.pairwise(self.commit_times)] or [0.0]
 
         open_seconds = sum(self.end_time - client.invited_at for client in service.connected.values())
 
