@@ -104,6 +104,8 @@ async def test_an_evaluation_with_noise_runs_beside_its_unfinished_candidate(tmp
         SPEC, rounds=10_000, upload_bits=16, eligibility={"locale": "en"}, secure_aggregation=False
     )
     async with run_fleet(tmp_path, ["de", "de", "en", "en"], spec) as operator:
+        output = (await run_command(tmp_path, "job", "validate", path)).stdout
+        assert "Eligible clients: 2 of 4" in output and "epsilon 0.5" in output
         job_id = (await run_command(tmp_path, "job", "submit", path)).stdout.strip()
         status = await wait_for_phase(operator, job_id, "finished")
         assert status.reason.startswith("no result: too few of 2 clients")

@@ -40,7 +40,7 @@ def validate_job(
     from fedlap.aggregation.eligible_clients import require_eligible_clients
     from fedlap.cli.display import format_descriptor, format_eligible_clients
     from fedlap.operations.job_file import choose_default_policy, load_job_file, validate_job_file
-    from fedlap.operations.jobs import validate_continuation
+    from fedlap.operations.jobs import validate_continuation, validate_evaluation
     from fedlap.operations.key_holders import CLUSTER_POLICY_SOURCE, describe_policy, find_policy
 
     spec, _ = load_job_file(job_file)
@@ -55,6 +55,9 @@ def validate_job(
         typer.echo(format_eligible_clients(spec, clients), err=as_json)
     if origin is not None:
         job = run_operator_call(profile, lambda client: validate_continuation(client, job_file, origin))
+        return print_result(job, format_descriptor, as_json)
+    if spec.kind == "evaluation":
+        job = run_operator_call(profile, lambda client: validate_evaluation(client, job_file))
         return print_result(job, format_descriptor, as_json)
     reply = found[0] if found else choose_default_policy(spec)
     source = f"Read from {found[1]}" if found else "Assumed, because no key holders answered"

@@ -70,6 +70,10 @@ def validate_job_file(
 ) -> JobDescriptor:
     """Check the file and read its whole model. Return the job as it would run under `policy`."""
     spec, _ = load_job_file(path)
+    if spec.kind == "evaluation":
+        raise InvalidInputError(
+            f"{path}: only the cluster can check an evaluation; use `fedlap job validate`"
+        )
     imported_model = import_job_model(path, compute_chunks_digest, inspect_model)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, imported_model.layout)
     return plan_job(job, (policy or choose_default_policy(spec)) if has_key_holders else None)
