@@ -38,7 +38,7 @@ def check_records(
         findings += [f"{finding.promise}: {finding.detail} (job {job_id})" for finding in audit.findings]
         if audit.ledger and (guarantee := audit.ledger.job.guarantee):
             accounts[guarantee.account].update(budget.compute_client_costs(audit.ledger, job_history))
-            overruns = budget.check_costs(accounts[guarantee.account], guarantee.epsilon)
+            overruns = budget.check_costs(accounts[guarantee.account], guarantee.epsilon, guarantee.delta)
             findings += [f"P6: {finding.detail} (account {guarantee.account})" for finding in overruns]
         if audit.ledger:
             ledgers[job_id] = audit.ledger

@@ -19,14 +19,14 @@ function computeNormalTail(x) {
   return x < 0 ? 1 - tail : tail;
 }
 
-export function computeMaxCost(epsilon) {
+export function computeMaxCost(epsilon, maxDelta = DELTA) {
   if (epsilon === Infinity) return Infinity;
   let [lower, upper] = [0, 700];
   for (let step = 0; step < 100; step++) {
     const cost = (lower + upper) / 2;
     const [ratio, half] = [epsilon / Math.sqrt(cost), Math.sqrt(cost) / 2];
     const delta = computeNormalTail(ratio - half) - Math.exp(epsilon) * computeNormalTail(ratio + half);
-    [lower, upper] = delta <= DELTA ? [cost, upper] : [lower, cost];
+    [lower, upper] = delta <= Math.min(maxDelta, DELTA) ? [cost, upper] : [lower, cost];
   }
   return lower;
 }
@@ -46,7 +46,7 @@ export class Budget {
 
   /** An account is a job id, so it belongs to one cluster. A cost without a cluster_id counts in all of them. */
   constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon, clusterId) {
-    const { epsilon, account = "", statistics_share: share = 0.5 } = descriptor.masking.guarantee;
+    const { epsilon, delta, account = "", statistics_share: share = 0.5 } = descriptor.masking.guarantee;
     const fullCost = descriptor.masking.noise_multiplier ** -2;
     [this.#statisticsCost, this.#valueCost] = [share * fullCost, (1 - share) * fullCost];
     [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, readRecord(ledgerPath).jobs ?? {}, descriptor];
@@ -57,7 +57,7 @@ export class Budget {
     const jobs = allJobs.filter((job) => !job.cluster_id || !clusterId || job.cluster_id === clusterId);
     this.#maxTotalCost = computeMaxCost(totalEpsilon);
     this.#remainingCost = Math.min(
-      computeMaxCost(epsilon) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
+      computeMaxCost(epsilon, delta) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
       this.#computeRemainingTotalCost(),
     );
   }

@@ -33,11 +33,11 @@ def _find_boundary(is_private: Callable[[float], bool], private: float, exposed:
 
 
 @functools.lru_cache(64)
-def compute_max_cost(epsilon: float) -> float:
-    """Return the largest total cost that keeps (`epsilon`, PRIVACY_DELTA)-differential privacy."""
+def compute_max_cost(epsilon: float, delta: float = PRIVACY_DELTA) -> float:
+    """Return the largest total cost that keeps (`epsilon`, `delta`)-differential privacy."""
     if epsilon == math.inf:
         return math.inf
-    return _find_boundary(lambda cost: _compute_delta(cost, epsilon) <= PRIVACY_DELTA, 0.0, _MAX_EPSILON)
+    return _find_boundary(lambda cost: _compute_delta(cost, epsilon) <= delta, 0.0, _MAX_EPSILON)
 
 
 def compute_unit_costs(job: JobDescriptor) -> tuple[float, float]:

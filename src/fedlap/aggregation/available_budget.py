@@ -84,7 +84,9 @@ def _reserve_costs(
     paid_cost, final_cost = (
         compute_job_cost(job, ((1, count),), count) for count in (version, job.spec.rounds)
     )
-    if (max_cost := min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon))) <= 0 or share == 0:
+    if (
+        max_cost := min(final_cost - paid_cost, compute_max_cost(guarantee.epsilon, guarantee.delta))
+    ) <= 0 or share == 0:
         return paid
     mean_cost = min((job.spec.rounds - version) * guarantee.mean_round_cost, max_cost)
     cohort = _charge_cohort(paid, CostQuantile(math.ceil(share * job.max_cohort_size), max_cost), cost_limit)
@@ -105,8 +107,8 @@ def predict_costs(
     costs = combine_costs(np.maximum, paid)
     for usage in usages:
         if (guarantee := usage.job.guarantee) and account in (None, guarantee.account):
-            epsilon = total_epsilon if account is None else guarantee.epsilon
-            costs = _reserve_costs(costs, usage, guarantee, compute_max_cost(epsilon))
+            limit = (total_epsilon,) if account is None else (guarantee.epsilon, guarantee.delta)
+            costs = _reserve_costs(costs, usage, guarantee, compute_max_cost(*limit))
     return costs
 
 
@@ -118,7 +120,8 @@ def can_finish_job(job: JobDescriptor, round_count: int, reply: PolicyReply) -> 
     )
     ranks = ranks[ranks <= guarantee.fleet_size]
     remainders = np.minimum(
-        compute_max_cost(guarantee.epsilon) - get_costs(costs.account_costs.quantiles, ranks),
+        compute_max_cost(guarantee.epsilon, guarantee.delta)
+        - get_costs(costs.account_costs.quantiles, ranks),
         compute_max_cost(reply.policy.total_epsilon) - get_costs(costs.total_costs, ranks),
     )
     round_counts = np.clip(remainders // guarantee.budget_per_round, 0, round_count)

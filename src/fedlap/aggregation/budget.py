@@ -16,7 +16,7 @@ from fedlap.aggregation.tuning import choose_statistics_cost, estimate_noise_var
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, PolicyReply
-from fedlap.protocol.privacy import FormalGuarantee
+from fedlap.protocol.privacy import PRIVACY_DELTA, FormalGuarantee
 
 # Rounds that a client can pay for, over the mean that the job needs of each. Cohorts exceed
 # clients_per_round, and clients are online for unequal times, and fast ones take more rounds.
@@ -62,7 +62,7 @@ class _RoundPlan(NamedTuple):
 
 def _choose_budget(
     job: JobDescriptor,
-    epsilon: float,
+    target: FormalGuarantee,
     fleet_size: int,
     absent_count: int,
     account_costs: CostQuantiles,
@@ -75,7 +75,7 @@ def _choose_budget(
     ranks = list_last_ranks([account_costs, total_costs, (CostQuantile(active_count, 0.0),)])
     ranks = ranks[(ranks > 0) & (ranks <= active_count)]
     client_counts = active_count - np.append(0, ranks[:-1])
-    max_cost, cohort_size = compute_max_cost(epsilon), job.spec.clients_per_round
+    max_cost, cohort_size = compute_max_cost(target.epsilon, target.delta), job.spec.clients_per_round
     spent_costs = get_costs(account_costs, ranks)
     total_remainders = compute_max_cost(total_epsilon) - get_costs(total_costs, ranks)
     remainders = np.minimum(max_cost - spent_costs, total_remainders)
@@ -84,7 +84,7 @@ def _choose_budget(
         return int(client_counts[remaining_costs >= _MIN_REMAINING_SHARE * max_cost].max(initial=0))
 
     if (paying_count := count_paying_clients(remainders)) < cohort_size:
-        cause, option = _describe_shared_budget(job, epsilon), "it and the key holders' --max-epsilon"
+        cause, option = _describe_shared_budget(job, target.epsilon), "it and the key holders' --max-epsilon"
         if count_paying_clients(max_cost - spent_costs) >= cohort_size:
             cause = f"the policy's max_total_epsilon = {total_epsilon:g} covers all jobs of a client"
             option = "the key holders' --max-total-epsilon"
@@ -147,13 +147,17 @@ def _estimate_mean_update(
 
 
 def _choose_rounds(
-    job: JobDescriptor, epsilon: float, fleet_size: int, account_costs: CostQuantiles, reply: PolicyReply
+    job: JobDescriptor,
+    target: FormalGuarantee,
+    fleet_size: int,
+    account_costs: CostQuantiles,
+    reply: PolicyReply,
 ) -> _RoundPlan:
     """The fleet must pay for whole cohorts, and without a stated fleet_size its present part for min_updates.
 
     The scheduler shrinks the cohorts if the others never train.
     """
-    budget = _choose_budget(job, epsilon, fleet_size, 0, account_costs, reply)
+    budget = _choose_budget(job, target, fleet_size, 0, account_costs, reply)
     if job.spec.fleet_size is not None:
         return _plan_rounds(job, budget, 1.0, 0.0)
     required_share = max(job.min_updates, reply.policy.min_sum_size) / job.spec.clients_per_round
@@ -162,9 +166,20 @@ def _choose_rounds(
     plans = [_plan_rounds(job, budget, 1.0, min_margin)]
     max_absent_count = min(int(_MAX_ABSENT_SHARE * fleet_size), max(fleet_size - job.max_cohort_size, 0))
     if absent_count := min(reply.costs.absent_count, max_absent_count):
-        budget = _choose_budget(job, epsilon, fleet_size, absent_count, account_costs, reply)
+        budget = _choose_budget(job, target, fleet_size, absent_count, account_costs, reply)
         plans.append(_plan_rounds(job, budget, required_share, 0.0))
     return min(plans, key=lambda plan: plan.budget_per_round)
+
+
+def _choose_delta(job: JobDescriptor, enrolled_count: int, inherited: FormalGuarantee | None) -> float:
+    if inherited is None:
+        return job.spec.privacy_delta or min(PRIVACY_DELTA, 1 / (10 * max(enrolled_count, 1)))
+    if job.spec.privacy_delta not in (None, inherited.delta):
+        raise InvalidInputError(
+            f"privacy_delta = {job.spec.privacy_delta:g} differs from the {inherited.delta:g} of the job "
+            "that this one continues, whose budget it shares: omit it"
+        )
+    return inherited.delta
 
 
 def plan_guarantee(
@@ -181,7 +196,8 @@ def plan_guarantee(
             raise InvalidInputError(
                 f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
             )
-    plan = _choose_rounds(job, epsilon, fleet_size, account_costs, reply)
+    target = FormalGuarantee(epsilon=epsilon, delta=_choose_delta(job, reply.enrolled_count, inherited))
+    plan = _choose_rounds(job, target, fleet_size, account_costs, reply)
     max_update_cost = reply.policy.min_noise**-2 if reply.policy.min_noise else math.inf
     budget_per_round = min(plan.budget_per_round, max_update_cost)
     statistics_cost = choose_statistics_cost(job, budget_per_round)
@@ -195,6 +211,7 @@ def plan_guarantee(
     round_cost = job.max_cohort_size / fleet_size * (mean_cost + statistics_cost)
     guarantee = FormalGuarantee(
         epsilon=epsilon,
+        delta=target.delta,
         account=inherited.account if inherited else job.job_id,
         covers_origin=is_covered,
         noise_correlation=correlation,

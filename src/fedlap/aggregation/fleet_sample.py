@@ -93,7 +93,7 @@ class FleetSample:
         if job_id is not None and is_measured:
             budget = None if is_unable else check_in.budget
             if budget and guarantee:
-                cost = compute_max_cost(guarantee.epsilon) - budget.remaining_cost
+                cost = compute_max_cost(guarantee.epsilon, guarantee.delta) - budget.remaining_cost
                 client = replace(client, account=guarantee.account, unavailable_cost=cost)
             _merge_client(self._open_job(job_id), replace(client, budget=budget, first_budget=budget))
 

@@ -19,7 +19,6 @@ from fedlap.protocol.privacy import (
     MAX_EVALUATION_SET_COUNT,
     OPERATOR_KEYS_WARNING,
     PLAIN_PRIVACY,
-    PRIVACY_DELTA,
     STRIPE_COUNT,
     UNRECORDED_KEYS_WARNING,
     EnvelopeKey,
@@ -212,6 +211,6 @@ def describe_guarantee(job: JobDescriptor, *, trusts_retired_job: bool = False) 
         )
     scope = ", together with the jobs that it continues" if job.origin else ""
     return (
-        f"Differential privacy per client: epsilon {guarantee.epsilon:g}, delta {PRIVACY_DELTA:g}{scope}. "
+        f"Differential privacy per client: epsilon {guarantee.epsilon:g}, delta {guarantee.delta:g}{scope}. "
         f"{noise}."
     )

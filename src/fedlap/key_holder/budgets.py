@@ -58,16 +58,18 @@ def _list_round_costs(key: RoundKey, spending: Spending) -> dict[int, float]:
 
 def _estimate_charge(job: JobDescriptor, key: RoundKey, spending: Spending) -> float:
     """Return what a client with `spending` would pay for the round `key`."""
-    remaining_cost = compute_max_cost(job.get_guarantee().epsilon) - sum_costs(spending, key.account)
+    remaining_cost = compute_max_cost(job.get_guarantee().epsilon, job.get_guarantee().delta) - sum_costs(
+        spending, key.account
+    )
     allowance = Allowance(job, remaining_cost, _list_round_costs(key, spending))
     if not allowance.can_afford([key.round]):
         return 0.0
     return allowance.charge_round(key.round)[0].round_costs[key.round]
 
 
-def is_affordable(cost: float, spending: Spending, epsilons: Mapping[str | None, float]) -> bool:
-    """`epsilons` is by account. None stands for all accounts together."""
-    return all(sum_costs(spending, key) + cost <= compute_max_cost(value) for key, value in epsilons.items())
+def is_affordable(cost: float, spending: Spending, max_costs: Mapping[str | None, float]) -> bool:
+    """`max_costs` is by account. None stands for all accounts together."""
+    return all(sum_costs(spending, key) + cost <= limit for key, limit in max_costs.items())
 
 
 def _list_open_keys(job: JobKeyRecord, descriptor: JobDescriptor) -> list[RoundKey]:
@@ -104,7 +106,7 @@ class Budgets:
         job: JobDescriptor,
         key: RoundKey,
         norm_factors: Mapping[str, int],
-        epsilons: Mapping[str | None, float],
+        max_costs: Mapping[str | None, float],
     ) -> dict[str, float]:
         """Return the cost of the round `key`, for the subjects that can pay for their `norm_factors`.
 
@@ -113,7 +115,9 @@ class Budgets:
         """
         costs, guarantee = dict[str, float](), job.get_guarantee()
         max_round_count = (
-            compute_max_cost(guarantee.epsilon) / guarantee.budget_per_round * (1 + COST_TOLERANCE)
+            compute_max_cost(guarantee.epsilon, guarantee.delta)
+            / guarantee.budget_per_round
+            * (1 + COST_TOLERANCE)
         )
         open_costs = dict(await self._load_open_costs(state.jobs.values()))
         open_costs.pop(key, None)
@@ -121,7 +125,7 @@ class Budgets:
         def charge_subject(subject: str, spending: Spending) -> None:
             round_costs = _list_round_costs(key, spending)
             cost = compute_round_cost(job, round_costs, key.round, norm_factors[subject])
-            if len(round_costs) + 1 <= max_round_count and is_affordable(cost, spending, epsilons):
+            if len(round_costs) + 1 <= max_round_count and is_affordable(cost, spending, max_costs):
                 costs[subject] = cost
 
         await self._visit_subjects(norm_factors, open_costs, charge_subject)

@@ -7,6 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.masked import MaskedScheme
 from fedlap.failpoints import reach_step
 from fedlap.key_holder.budgets import Budgets
@@ -184,9 +185,10 @@ class KeyHolderStore:
         release_digest = await self._blobs.write_blob(encode_message(release))
         draw_secrets = await self._cache.load_draw_secrets(job, round_number)
         job = job.record_release(descriptor, round_number, release_digest, draw_secrets)
-        enrolled_count = max(
-            self.loaded_enrolled_count, state.enrolled_count, state.released_enrolled_count or 0
+        enrolled_count = (
+            max(self.loaded_enrolled_count, state.enrolled_count) + state.issuer_counts.device_count
         )
+        enrolled_count = max(enrolled_count, state.released_enrolled_count or 0)
         await self.write_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))
         self._released_rounds[job.rounds[round_number].tag_key] = released
         await reach_step("key_holder.release_recorded", round_number, job.job_id)
@@ -228,6 +230,9 @@ class KeyHolderStore:
         descriptor = await self._cache.load_descriptor(job)
         if (guarantee := descriptor.guarantee) is None:
             return dict.fromkeys(norm_factors, 0.0)
-        epsilons = {guarantee.account: guarantee.epsilon, None: self._total_epsilon}
+        max_costs = {
+            guarantee.account: compute_max_cost(guarantee.epsilon, guarantee.delta),
+            None: compute_max_cost(self._total_epsilon),
+        }
         key = job.get_round_key(round_number)
-        return await self.budgets.compute_charges(self.state, descriptor, key, norm_factors, epsilons)
+        return await self.budgets.compute_charges(self.state, descriptor, key, norm_factors, max_costs)

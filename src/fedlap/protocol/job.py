@@ -14,6 +14,7 @@ from fedlap.protocol.layout import ModelLayout, TensorLayout
 from fedlap.protocol.privacy import (
     MAX_GAIN_CLIP,
     STRIPE_COUNT,
+    Delta,
     EpsilonSetting,
     FormalGuarantee,
     MaskingParameters,
@@ -92,6 +93,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """False lets aggregators read each update, and only clients whose policy allows that take part."""
     privacy_epsilon: EpsilonSetting = None
     """The guarantee per client. None is the limit of the key holders' policy, and inf means no noise."""
+    privacy_delta: Delta | None = None
+    """None is the smaller of 1e-6 and 0.1 / the enrolled clients. A continuation keeps its origin's."""
     fleet_size: Annotated[int, msgspec.Meta(ge=2)] | None = None
     """Clients that will take part: more need less noise. None is the number that is enrolled."""
     update_rms: _Rate | None = None

@@ -12,6 +12,7 @@ SUM_GROUP_SIZE: Final = 4
 MAX_EVALUATION_SET_COUNT: Final = 3
 MAX_GAIN_CLIP = 4.0
 PRIVACY_DELTA = 1e-6
+"""The largest delta of a job, and that of the policy's max_total_epsilon."""
 DEFAULT_EPSILON = 8.0
 DEFAULT_EVALUATION_EPSILON = 0.5
 MAX_EPSILON = 100.0
@@ -34,6 +35,7 @@ Key = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 SumSize = Annotated[int, msgspec.Meta(ge=2)]
 NoiseMultiplier = Annotated[float, msgspec.Meta(ge=0, le=1e4)]
 Epsilon = Annotated[float, msgspec.Meta(ge=0.01, le=MAX_EPSILON)]
+Delta = Annotated[float, msgspec.Meta(ge=1e-12, le=PRIVACY_DELTA)]
 EpsilonSetting = Annotated[float, msgspec.Meta(ge=0.01)] | Literal["inf"] | None
 """JSON has no infinity, so normalise_epsilon turns it into the text "inf", which float() reads back."""
 RoundRanges = tuple[tuple[Count, Count], ...]
@@ -101,6 +103,7 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     """Clients and key holders refuse an update that would take a client's cost in `account` past epsilon."""
 
     epsilon: Epsilon
+    delta: Delta = PRIVACY_DELTA
     account: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """The id of the first of the jobs that continue one another under a guarantee."""
     covers_origin: bool = True

@@ -61,7 +61,10 @@ class PrivacyAccount:
         earlier_cost = sum(item.cost for item in other_jobs if item.account == guarantee.account)
         account_cost = earlier_cost + self._charges.cost
         self._remaining_cost, self._limit_name = min(
-            (compute_max_cost(guarantee.epsilon) - account_cost, "the job's privacy_epsilon"),
+            (
+                compute_max_cost(guarantee.epsilon, guarantee.delta) - account_cost,
+                "the job's privacy_epsilon",
+            ),
             (self._max_total_cost - ledger.spent_cost, "the policy's max_total_epsilon"),
         )
         if ledger.spent_cost >= UNKNOWN_COST:

@@ -52,7 +52,10 @@ async def _find_totals(
     if any(held_keys) and not held_keys[0]:  # Format 3 did not clear covers_origin for that.
         return None
     costs = await _sum_client_costs(chain, blobs)
-    max_cost, items = compute_max_cost(guarantee.epsilon) * (1 + api.COST_TOLERANCE), iter(costs.items())
+    max_cost, items = (
+        compute_max_cost(guarantee.epsilon, guarantee.delta) * (1 + api.COST_TOLERANCE),
+        iter(costs.items()),
+    )
     digests = set[str]()
     while part := dict(itertools.islice(items, api.MAX_COVERAGE_CLIENT_COUNT)):
         coverage = await key_holders.check_coverage(api.CoverageRequest(guarantee.account, (), part))

@@ -82,7 +82,9 @@ def check_shared_budgets(
         total_costs.update(costs)
         account_costs[guarantee.account].update(costs)
         if is_continuation:
-            for finding in budget.check_costs(account_costs[guarantee.account], guarantee.epsilon):
+            for finding in budget.check_costs(
+                account_costs[guarantee.account], guarantee.epsilon, guarantee.delta
+            ):
                 yield Violation(finding.promise, f"{finding.detail}, in account {guarantee.account}")
     if math.isfinite(total_epsilon):
         for finding in budget.check_costs(total_costs, total_epsilon):

@@ -12,7 +12,6 @@ from fedlap.simulation.audit.masking import get_norm_share
 from fedlap.simulation.history import PresenceChanged, UploadAnswered
 from fedlap.simulation.history_files import History
 
-_DELTA = 1e-6
 _RELATIVE_TOLERANCE = 1e-9
 
 
@@ -55,9 +54,9 @@ def compute_client_costs(ledger: Ledger, history: History) -> dict[str, float]:
     return {name: compute_squared_sensitivity(ledger.job, norms) for name, norms in client_norms.items()}
 
 
-def check_costs(costs: Mapping[str, float], epsilon: float) -> Iterator[Violation]:
+def check_costs(costs: Mapping[str, float], epsilon: float, max_delta: float = 1e-6) -> Iterator[Violation]:
     for client_id, cost in costs.items():
-        if (delta := compute_delta(cost, epsilon)) > _DELTA * (1 + _RELATIVE_TOLERANCE):
+        if (delta := compute_delta(cost, epsilon)) > max_delta * (1 + _RELATIVE_TOLERANCE):
             yield Violation(
                 "P6", f"{client_id} exceeds its budget: delta is {delta:.3g} at epsilon {epsilon:g}"
             )
@@ -65,4 +64,4 @@ def check_costs(costs: Mapping[str, float], epsilon: float) -> Iterator[Violatio
 
 def check_budgets(ledger: Ledger, history: History) -> Iterator[Violation]:
     if (guarantee := ledger.job.guarantee) is not None:
-        yield from check_costs(compute_client_costs(ledger, history), guarantee.epsilon)
+        yield from check_costs(compute_client_costs(ledger, history), guarantee.epsilon, guarantee.delta)

@@ -35,6 +35,7 @@ class GuaranteeDocument(msgspec.Struct, frozen=True):
     statistics_share: float
     budget_per_round: float = 1.0
     mean_norm: float = 1.0
+    delta: float = 1e-6
 
 
 class MaskingDocument(msgspec.Struct, frozen=True):

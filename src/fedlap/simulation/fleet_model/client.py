@@ -42,7 +42,9 @@ class Client:
         self._times: RoundTimes | None = None
         guarantee = service.descriptor.guarantee
         self.allowance = (
-            Allowance(service.descriptor, compute_max_cost(guarantee.epsilon)) if guarantee else None
+            Allowance(service.descriptor, compute_max_cost(guarantee.epsilon, guarantee.delta))
+            if guarantee
+            else None
         )
         # Its own generator gives every variant of the scheduler the same windows.
         self._window_random = random.Random(f"{service.scenario.seed}/{self.client_id}")
