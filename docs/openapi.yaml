@@ -545,6 +545,11 @@ components:
           - enum: [inf]
           - {type: 'null'}
           default: null
+        privacy_delta:
+          anyOf:
+          - {type: number, minimum: 1.0e-12, maximum: 1.0e-06}
+          - {type: 'null'}
+          default: null
         fleet_size:
           anyOf:
           - {type: integer, minimum: 2}
@@ -726,6 +731,7 @@ components:
       type: object
       properties:
         epsilon: {type: number, minimum: 0.01, maximum: 100.0}
+        delta: {type: number, minimum: 1.0e-12, maximum: 1.0e-06, default: 1.0e-06}
         account: {type: string, maxLength: 64, default: ''}
         covers_origin: {type: boolean, default: true}
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}

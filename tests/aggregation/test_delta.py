@@ -2,7 +2,6 @@
 
 import pytest
 
-from fedlap.aggregation.accounting import compute_job_cost
 from fedlap.aggregation.budget import plan_guarantee
 from fedlap.aggregation.job_plan import plan_job
 from fedlap.aggregation.planning import describe_privacy
@@ -53,7 +52,9 @@ async def test_client_and_key_holders_stop_at_the_delta_of_the_job():
         enrolment = Enrolment(min_sum_size=2, identity_keys=IDENTITY_KEYS)
         account = PrivacyAccount(ManifestChain(encode_message(job)), enrolment, PrivacyLedger())
         while account.can_afford(number + 1):
-            account.charge_round(number := number + 1)
-            await holders.release_round(await holders.accept_updates(2, number), number)
-        assert 1e-11 < compute_delta(compute_job_cost(job, ((1, number),), number), 8.0) <= 1e-10
-        assert await check_clients(holders, number + 1) == ["budget", "accepted"]
+            norm_factor = account.charge_round(number := number + 1)
+            await holders.release_round(
+                await holders.accept_updates(2, number, norm_factor=norm_factor), number
+            )
+        assert 1e-11 < compute_delta(account.ledger.spent_cost, 8.0) <= 1e-10
+        assert await check_clients(holders, number + 1, norm_factor=norm_factor) == ["budget", "accepted"]
