@@ -199,6 +199,29 @@ def test_update_repairs_a_corrupt_backup(tmp_path, nodes):
     assert restore_backup(tmp_path / "backup", nodes[1]).jobs[0].job_id == "job-1"
 
 
+@pytest.mark.parametrize(("verifies_all", "corrupt_counts"), [(False, [2, 1, 0]), (True, [0])])
+def test_updates_verify_a_bounded_part_of_the_saved_blobs_in_rotation(
+    tmp_path, nodes, monkeypatch, verifies_all, corrupt_counts
+):
+    commit_job(nodes[0], 1)
+    record, store = read_record(nodes[0] / "data"), BlobStore(nodes[0] / "data" / "blobs")
+    state = read_state(record, store)
+    digests = state.jobs[0].permanent_blobs.append(*map(store.write_blob, (b"a", b"b")))
+    state = state.replace_job(replace(state.jobs[0], permanent_blobs=digests))
+    record = replace(create_record((7, 2), state, store, lambda digest: False), lineage=LINEAGE)
+    write_record(nodes[0] / "data", record)
+    write_record(nodes[0] / "data", record, COMMITTED_FILE_NAME)
+    create_backup(nodes[0], tmp_path / "backup")
+    saved, counts = BlobStore(tmp_path / "backup" / "blobs"), set()
+    for digest in digests:
+        saved.get_path(digest).write_bytes(b"corrupt")
+    monkeypatch.setattr(backup, "_SCRUB_SECONDS", 0.0)
+    for _ in saved.list_digests():
+        create_backup(nodes[0], tmp_path / "backup", verifies_all=verifies_all)
+        counts.add(sum(not saved.verify_blob(digest) for digest in digests))
+    assert counts - {3} == set(corrupt_counts)
+
+
 def test_overlapping_backups_run_one_after_the_other(tmp_path, nodes, monkeypatch):
     commit_job(nodes[0], 1)
     copy_blobs, later_backups = backup._copy_ended_state, []

@@ -296,11 +296,17 @@ def create_backup(
             help="If this coordinator alone survives, also save a last change that may not be committed.",
         ),
     ] = False,
+    verify: Annotated[
+        bool,
+        typer.Option("--verify", help="Verify and repair every saved blob, instead of a second's worth."),
+    ] = False,
 ) -> None:
     """Copy all jobs and versions from a coordinator, which may be running."""
     from fedlap.operations import backup
 
-    state = backup.create_backup(node_directory, backup_directory, includes_unconfirmed=include_unconfirmed)
+    state = backup.create_backup(
+        node_directory, backup_directory, includes_unconfirmed=include_unconfirmed, verifies_all=verify
+    )
     typer.echo(f"Saved:\n{backup.format_jobs(state)}")
 
 

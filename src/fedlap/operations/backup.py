@@ -4,13 +4,15 @@ A backup has the layout of a data directory. Every job in it has ended: clients 
 that are newer than the backup, and a restored job would give those version numbers other content.
 """
 
+import bisect
 import contextlib
 import fcntl
 import logging
+import math
 import os
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psutil
@@ -35,17 +37,24 @@ from fedlap.storage.blobs import BlobStore, convert_read_errors
 from fedlap.storage.durable import create_directory_durably
 
 _LOCK_FILE_NAME = ".lock"
+_CURSOR_FILE_NAME = ".last-verified"
+_SCRUB_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
 
 def create_backup(
-    node_directory: Path, backup_directory: Path, *, includes_unconfirmed: bool = False
+    node_directory: Path,
+    backup_directory: Path,
+    *,
+    includes_unconfirmed: bool = False,
+    verifies_all: bool = False,
 ) -> ServiceState:
     """Create or update a backup, and return its state. An interrupted update keeps the previous backup.
 
     Raise ConflictError after saving it if another coordinator has committed more. `includes_unconfirmed`
     saves the latest record of a coordinator that survives alone, even if no majority may have accepted it.
+    Without `verifies_all`, the blobs that were saved before are verified for only a second, in rotation.
     """
     config = _load_coordinator_config(node_directory)
     _check_backup_directory(backup_directory)
@@ -57,7 +66,10 @@ def create_backup(
             try:
                 _check_succession(record, config.data_directory, backup_directory)
                 state, ended_record, live_blobs = _copy_ended_state(
-                    record, config.data_directory, backup_directory
+                    record,
+                    config.data_directory,
+                    backup_directory,
+                    math.inf if verifies_all else _SCRUB_SECONDS,
                 )
                 break
             except NotFoundError as error:
@@ -87,7 +99,9 @@ def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState
         with lock_data_directory(config):
             if state_files.read_record(config.data_directory) != EMPTY_RECORD:
                 raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
-            state, record, _ = _copy_ended_state(backup, backup_directory, config.data_directory, config)
+            state, record, _ = _copy_ended_state(
+                backup, backup_directory, config.data_directory, math.inf, config
+            )
             state_files.write_record(
                 config.data_directory,
                 replace(record, lineage=create_restored_lineage(backup), terms=backup.terms),
@@ -137,9 +151,10 @@ def _replace_record(backup_directory: Path, record: Record, live_blobs: set[str]
     store = OwnedBlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
     previous_blobs = set(store.write_times)
     with contextlib.suppress(IntegrityError, NotFoundError):
-        for digest in _iterate_blobs(state_files.read_record(backup_directory), store):
+        for digest in _iterate_blobs(state_files.read_record(backup_directory), store.read_blob):
             previous_blobs.add(digest)
-            store.adopt_blobs({digest} - live_blobs)
+            if digest not in live_blobs:
+                store.adopt_blobs({digest})
     state_files.write_record(backup_directory, record)
     for digest in previous_blobs - live_blobs:
         store.delete_owned_blob(digest)
@@ -153,8 +168,8 @@ def _replace_record(backup_directory: Path, record: Record, live_blobs: set[str]
         )
 
 
-def _iterate_blobs(record: Record, store: BlobStore) -> Iterator[str]:
-    """Yield each blob of `record` once. An index blob is read from `store` after it has been yielded."""
+def _iterate_blobs(record: Record, read_index: Callable[[str], bytes]) -> Iterator[str]:
+    """Yield each blob of `record` once. An index blob is read after it has been yielded."""
     seen_blobs: set[str] = set()
     pending_links = [record.links]
     while pending_links:
@@ -162,7 +177,7 @@ def _iterate_blobs(record: Record, store: BlobStore) -> Iterator[str]:
         new_blobs = {*links.indexes, *links.blobs} - seen_blobs
         seen_blobs |= new_blobs
         yield from new_blobs
-        pending_links += (decode_message(store.read_blob(digest), Links) for digest in links.indexes)
+        pending_links += (decode_message(read_index(digest), Links) for digest in links.indexes)
 
 
 def _open_blobs(directory: Path) -> BlobStore:
@@ -208,7 +223,11 @@ def _includes_jobs(state: ServiceState, saved: ServiceState) -> bool:
 
 
 def _copy_ended_state(
-    record: Record, source_directory: Path, target_directory: Path, restored_node: NodeConfig | None = None
+    record: Record,
+    source_directory: Path,
+    target_directory: Path,
+    scrub_seconds: float,
+    restored_node: NodeConfig | None = None,
 ) -> tuple[ServiceState, Record, set[str]]:
     """Cancel the jobs of `record` and copy their blobs. Return the state, its record and its blobs."""
     source = _open_blobs(source_directory)
@@ -228,11 +247,27 @@ def _copy_ended_state(
             unlogged_entry_count=state.unlogged_entry_count + 1,
         )
     record = create_record(record.position, state, target, source.has_blob)
-    live_blobs: set[str] = set()
-    for digest in _iterate_blobs(record, target):
+
+    def copy_index(digest: str) -> bytes:
         _copy_blob(digest, source, target)
-        live_blobs.add(digest)
+        return target.read_blob(digest)
+
+    saved_blobs, live_blobs = target.list_digests(), set(_iterate_blobs(record, copy_index))
+    for digest in live_blobs - saved_blobs:
+        _copy_blob(digest, source, target)
+    _scrub_blobs(sorted(live_blobs & saved_blobs), source, target, scrub_seconds)
     return state, record, live_blobs
+
+
+def _scrub_blobs(digests: list[str], source: BlobStore, target: BlobStore, max_seconds: float) -> None:
+    """Verify and repair the sorted `digests` for `max_seconds`, from where the previous call stopped."""
+    cursor_path, end_time = target.directory.parent / _CURSOR_FILE_NAME, time.monotonic() + max_seconds
+    start = bisect.bisect(digests, cursor_path.read_text("latin-1")) if cursor_path.exists() else 0
+    for digest in digests[start:] + digests[:start]:
+        _copy_blob(digest, source, target)
+        if time.monotonic() > end_time:
+            cursor_path.write_text(digest)
+            return
 
 
 def _list_awaited_aggregators(state: ServiceState, config: NodeConfig) -> tuple[str, ...]:
