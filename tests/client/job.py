@@ -7,7 +7,7 @@ from fedlap.client import events
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.manifest import Contribution, ContributorList, Manifest
+from fedlap.protocol.manifest import Contribution, Manifest, decode_contributors
 from fedlap.storage.blobs import BlobStore
 from tests.support.clients import Device
 from tests.support.cluster import LocalCluster, wait_until
@@ -58,7 +58,7 @@ class TinyJob:
         change = (await self.get_manifests())[round_number].change
         assert change is not None
         coordinator_blobs = BlobStore(self.cluster.get_node_directory("coordinator-1") / "data" / "blobs")
-        contributors = decode_message(coordinator_blobs.read_blob(change.contributors), ContributorList)
+        contributors = decode_contributors(coordinator_blobs.read_blob(change.contributors))
         assert len({item.client_id for item in contributors.contributions}) == len(contributors.contributions)
         return {item.client_id: item for item in contributors.contributions}
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import zlib
 from collections import defaultdict
 
 import numpy as np
@@ -72,7 +73,7 @@ class Checker:
 
     def get_contributors(self, version, job_id="job"):
         manifest = self._manifests[self.announcements[job_id, version][0]]
-        return json.loads(self._blobs[manifest["change"]["contributors"]])
+        return json.loads(zlib.decompress(self._blobs[manifest["change"]["contributors"]]))
 
     def observe_step(self, host, step):
         """Copy each version when its leader stores it, before garbage collection takes its master copy."""

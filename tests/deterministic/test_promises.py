@@ -172,10 +172,8 @@ def create_release_schedule(fault):
             await asyncio.sleep(5.0)
         await cluster.finish_job()
         # No aggregator holds the lost client's update, so only the stored sums can count it.
-        assert (
-            cluster.checker.violations
-            or cluster.checker.get_contributors(1)["contributions"] == contributions
-        )
+        expected = [{key: item[key] for key in item.keys() - {"envelope_digest"}} for item in contributions]
+        assert cluster.checker.violations or cluster.checker.get_contributors(1)["contributions"] == expected
 
     return run_schedule
 

@@ -1,6 +1,7 @@
 """Manifests, their hash chain, and contributor lists."""
 
 import copy
+import zlib
 from typing import Literal, Self
 
 import msgspec
@@ -59,7 +60,7 @@ class Contribution(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     bits: int
     """Of each value that was sent."""
     envelope_digest: Digest | None = None
-    """For a masked update: the digest of its header and envelope."""
+    """For a masked update: the digest of its header and envelope. A version's list omits it."""
     stripe_count: int = 0
     """For a masked update: the leading stripes that it holds."""
     norm_factor: int = FULL_NORM_FACTOR
@@ -73,6 +74,11 @@ class ContributorList(msgspec.Struct, frozen=True, kw_only=True):
     round: int
     base: Digest
     contributions: tuple[Contribution, ...]
+
+
+def decode_contributors(data: bytes) -> ContributorList:
+    """A version's list is compressed with zlib, except in the jobs of releases before 0.5.0."""
+    return decode_message(data if data.startswith(b"{") else zlib.decompress(data), ContributorList)
 
 
 class ManifestChain:

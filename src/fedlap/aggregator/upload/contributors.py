@@ -3,8 +3,7 @@
 import asyncio
 
 from fedlap.aggregator.coordinators import CoordinatorClient
-from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.manifest import ContributorList
+from fedlap.protocol.manifest import decode_contributors
 
 _CACHED_LIST_COUNT = 8
 
@@ -24,5 +23,5 @@ class ContributorCache:
         return (await asyncio.shield(task)).get(client_id) == update_digest
 
     async def _fetch_list(self, digest: str) -> dict[str, str]:
-        contributors = decode_message(await self._coordinators.read_blob(digest), ContributorList)
+        contributors = decode_contributors(await self._coordinators.read_blob(digest))
         return {contribution.client_id: contribution.digest for contribution in contributors.contributions}

@@ -15,7 +15,7 @@ from fedlap.protocol import ledger_messages as api
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.manifest import Contribution, ContributorList, Manifest
+from fedlap.protocol.manifest import Contribution, Manifest, decode_contributors
 from fedlap.protocol.privacy import FormalGuarantee, RoundRanges
 from fedlap.runtime.key_holders import KeyHolderClient
 
@@ -98,4 +98,4 @@ def _add_costs(costs: dict[str, float], job: JobDescriptor, rounds: dict[str, Ro
 async def _read_contributions(manifest_digest: str, blobs: LocalBlobs) -> tuple[Contribution, ...]:
     change = decode_message(await blobs.read_blob(manifest_digest), Manifest).change
     assert change is not None
-    return decode_message(await blobs.read_blob(change.contributors), ContributorList).contributions
+    return decode_contributors(await blobs.read_blob(change.contributors)).contributions

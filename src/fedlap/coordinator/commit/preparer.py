@@ -1,6 +1,7 @@
 """From a seal attempt to the durable local blobs of the next version."""
 
 import asyncio
+import zlib
 from collections import deque
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass
@@ -49,12 +50,18 @@ async def prepare_evaluation(blobs: LocalBlobs, chain: ManifestChain, mean: Roun
         chain.manifests[-1],
         version=chain.latest_version + 1,
         parent=chain.head_digest,
-        contributors=await blobs.write_blob(encode_contributors(chain, mean.contributions)),
+        contributors=await blobs.write_blob(compress_contributors(chain, mean.contributions)),
     )
     digest = await blobs.write_blob(manifest_bytes := encode_message(manifest))
     return PreparedVersion(
         manifest_bytes, digest, manifest, mean.contributions, await mean.collect_statistics()
     )
+
+
+def compress_contributors(chain: ManifestChain, contributions: Iterable[Contribution]) -> bytes:
+    """Return the list that the history keeps. Only the release needs the envelopes' digests."""
+    items = (replace(item, envelope_digest=None) for item in contributions)
+    return zlib.compress(encode_contributors(chain, items))
 
 
 class VersionPreparer:
@@ -77,9 +84,11 @@ class VersionPreparer:
         # This also brings the source from the disk into the page cache while the seal runs.
         _, mean = await run_all(run_all(*map(self._blobs.ensure_blob, source.digests)), seal)
         with source, RevisionWriter(self._blobs.store, self._chain) as writer:
-            await self._write_ranges(source, mean, writer)
+            contributors, _ = await run_all(
+                asyncio.to_thread(compress_contributors, self._chain, mean.contributions),
+                self._write_ranges(source, mean, writer),
+            )
             statistics = await mean.collect_statistics()
-            contributors = encode_contributors(self._chain, mean.contributions)
             change = Change(
                 block=self._block,
                 patch=writer.patch.digest,

@@ -3,6 +3,7 @@
 import hashlib
 import threading
 import time
+import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -89,7 +90,8 @@ class ReplicaObserver:
             if manifest := self._read_manifest(digest):
                 referenced_digest = manifest.get_document_digest()
                 for name in {digest, referenced_digest} & intact_digests:
-                    documents[name] = (self._blob_directory / name).read_text()
+                    data = (self._blob_directory / name).read_bytes()
+                    documents[name] = (data if data.startswith(b"{") else zlib.decompress(data)).decode()
         return ReplicaInspected(time.time(), self._node_id, documents, tuple(intact_digests))
 
     def _list_live_blobs(self) -> set[str]:
