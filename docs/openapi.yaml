@@ -248,6 +248,11 @@ components:
           items: {type: integer, minimum: 0, maximum: 9007199254740992}
           maxItems: 2
           default: []
+        remaining_total_cost:
+          anyOf:
+          - {type: number, minimum: 0, maximum: 10000.0}
+          - {type: 'null'}
+          default: null
       required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.
