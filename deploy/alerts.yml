@@ -145,6 +145,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corrupt files on its disk."
           runbook: docs/runbook.md#a-disk-is-corrupt
+      - alert: FedlapIssuerProblem
+        expr: fedlap_issuer_problems > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses devices; see `fedlap issuer status`."
+          runbook: docs/enrolment.md#renewal-and-caps
       - alert: FedlapMissingBlobs
         expr: fedlap_replication_missing_blobs > 0
         for: 30m

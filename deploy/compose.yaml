@@ -69,6 +69,10 @@ services:
   aggregator-2:
     <<: *aggregator
     volumes: [./cluster/nodes/aggregator-2:/node]
+  issuer:  # docs/enrolment.md: run `cli issuer init issuer`, then `docker compose up issuer`.
+    <<: *node
+    profiles: [issuer]
+    volumes: [./cluster/nodes/issuer:/node]
   key-holder-1:
     <<: *key-holder
     volumes: [./cluster/key-holders/nodes/key-holder-1:/node]

@@ -20,6 +20,9 @@ scrape_configs:
         labels: { role: coordinator }
       - targets: [127.0.0.1:7430, 127.0.0.1:7431]
         labels: { role: aggregator }
+      # With an issuer:
+      # - targets: [127.0.0.1:7429]
+      #   labels: { role: issuer }
   # Key holders have their own authority. If another organisation runs them, it scrapes them. Beside this file:
   # a key holder's ca.pem as key-holders-ca.pem, and a token from
   #   fedlap token issue prometheus --role viewer --cluster cluster/key-holders > key-holders-token

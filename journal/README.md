@@ -98,6 +98,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [What one peer can cost the TLS server](peer-limits.md) |
 |  | [Separate roles for nodes, and what a bearer token gives away](node-roles.md) |
 |  | [A node's latest machine, ordered without a counter](machine-ids.md) |
+|  | [An issuer for each party](issuer.md) |
 |  | [One revocation list with one owner](revocation-list.md) |
 |  | [Addresses, PEM files and output paths](addresses-and-pem-files.md) |
 |  | [The audit log, and signing exports instead of versions](accountability.md) |

@@ -31,7 +31,7 @@ Comparing logs by their references, so that packing is committed, failed the log
 **Cost.** A dead follower now delays a revocation by up to 11 s instead of 1 s, and a follower without a leader answers 503 where a majority used to suffice.
 The source grew by about 300 lines, although it was meant to shrink: the old paths had 671, and expiry, lists of devices, the registry's summary and the copy below are new.
 
-**An online issuer** can own a list by subclassing `RevocationOwner`. Its subjects' revocations only stop renewals.
+**The [issuer](issuer.md)** later added entries that expire.
 
 ## A single key holder
 

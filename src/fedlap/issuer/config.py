@@ -10,6 +10,7 @@ from fedlap.protocol.issuer_messages import Lifetime, Scope
 from fedlap.protocol.privacy import Enrolment
 from fedlap.security.generations import ISSUER_NAME
 from fedlap.security.machines import MachineId
+from fedlap.security.tokens import TokenKey
 from fedlap.transport.config import HttpsUrl
 
 SETTINGS_FILE_NAME = "issuer.toml"
@@ -65,6 +66,8 @@ class IssuerCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     format_version: Literal[1] = 1
     authority_id: str
     parties: Annotated[dict[Scope, Party], msgspec.Meta(min_length=1)]
+    token_keys: tuple[TokenKey, ...] = ()
+    """They admit viewers to the status and the metrics. The issuer has no list of revoked tokens."""
     enrolment: Enrolment = Enrolment()
     sample_key: str = ""
     """Both are the key holders', for the scope "credential"."""

@@ -21,7 +21,7 @@ from fedlap.runtime.cpus import count_usable_cpus
 from fedlap.runtime.server import create_monitoring_routes
 from fedlap.security.credentials import CredentialIssuer
 from fedlap.security.generations import ISSUER_NAME, create_token_id
-from fedlap.security.roles import USER_ROLES, Role
+from fedlap.security.roles import USER_ROLES
 from fedlap.security.signing_keys import encode_public_key, load_signing_key
 from fedlap.security.tokens import TokenIssuer, TokenKey, TokenVerifier
 from fedlap.storage.locks import lock_directory
@@ -55,9 +55,10 @@ async def run_issuer(directory: Path) -> None:
             await issuer.reporter.run()
 
 
-def _create_verifier(private_key: str, roles: tuple[Role, ...]) -> TokenVerifier:
-    public_key = encode_public_key(load_signing_key(private_key).public_key())
-    return TokenVerifier([TokenKey(name=ISSUER_NAME, public_key=public_key, roles=roles)])
+def _create_verifier(credentials: IssuerCredentials) -> TokenVerifier:
+    public_key = encode_public_key(load_signing_key(credentials.administration_key).public_key())
+    own_key = TokenKey(name=ISSUER_NAME, public_key=public_key, roles=("device", "operator"))
+    return TokenVerifier([own_key, *credentials.token_keys])
 
 
 class Issuer:
@@ -75,7 +76,7 @@ class Issuer:
         self._signers = {
             scope: TokenIssuer(party.private_key) for scope, party in credentials.parties.items()
         }
-        self._verifier = _create_verifier(credentials.administration_key, ("device", *USER_ROLES))
+        self._verifier = _create_verifier(credentials)
         self.metrics = CollectorRegistry()
         ProcessCollector(registry=self.metrics)
         self._replies = Counter("fedlap_issuer_replies", "Enrolments and renewals.", registry=self.metrics)

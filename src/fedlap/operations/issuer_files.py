@@ -14,6 +14,7 @@ from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.security.authority import Authority, derive_issuer_key
 from fedlap.security.certificates import issue_certificate
+from fedlap.security.tokens import TokenKey
 from fedlap.storage.durable import SECRET_FILE_MODE, write_output_files
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
 
@@ -46,6 +47,10 @@ def write_issuer_files(
             )
             for scope, party in parties.items()
         },
+        token_keys=tuple(
+            TokenKey(name="cluster", public_key=key.public, roles=("viewer",))
+            for key in authority.rings["token"].keys
+        ),
         enrolment=enrolment,
         sample_key=sample_key,
     )
