@@ -27,6 +27,7 @@ from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.runtime.node import open_node
 from fedlap.storage.blobs import BlobStore
+from tests.issuer.fleet import Fleet
 from tests.operations.client_group import run_clients
 from tests.support.cluster import create_http_client, provision_cluster, reserve_port, run_cluster, wait_until
 from tests.support.trainer import submit_tiny_job
@@ -205,6 +206,13 @@ async def test_alerts_use_exported_metrics_and_a_revocation_reaches_every_node(t
         async with create_http_client(tmp_path / "key-holders", "viewer", "monitor") as key_holder_client:
             names = await scrape_metrics(tmp_path / "key-holders", key_holder_client)
         names |= await scrape_metrics(tmp_path, client)
+        async with (fleet := Fleet(tmp_path)).run_issuer():
+            async with client.request(
+                "GET", fleet.load_bootstrap("a").operator.issuer.url + "/metrics"
+            ) as reply:
+                names |= set(re.findall(r"^\w+", await reply.text(), re.MULTILINE))
+            assert not (await fleet.get_status()).problems
+        shutil.rmtree(fleet.issuer_directory)
         assert set(re.findall(r"\b(?:fedlap|process)_\w+", rules)) <= names
 
         async def is_refused_everywhere():
