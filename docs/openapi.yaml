@@ -474,6 +474,11 @@ components:
           - {$ref: '#/components/schemas/MaskingParameters'}
           - {type: 'null'}
           default: null
+        comparison:
+          anyOf:
+          - {$ref: '#/components/schemas/Comparison'}
+          - {type: 'null'}
+          default: null
         quanta:
           type: array
           items:
@@ -494,6 +499,24 @@ components:
       type: object
       properties:
         name: {type: string, maxLength: 200, default: ''}
+        kind:
+          enum: [evaluation, training]
+          default: training
+        baseline:
+          anyOf:
+          - {type: string, pattern: '^[A-Za-z0-9._-]{1,64}(@[0-9]{1,9})?(?!\n)$'}
+          - {type: 'null'}
+          default: null
+        candidate:
+          anyOf:
+          - {type: string, pattern: '^[A-Za-z0-9._-]{1,64}(@[0-9]{1,9})?(?!\n)$'}
+          - {type: 'null'}
+          default: null
+        gain_clip:
+          anyOf:
+          - {type: number, minimum: 0.01, maximum: 4.0}
+          - {type: 'null'}
+          default: null
         rounds: {type: integer, minimum: 1, maximum: 10000}
         clients_per_round: {type: integer, minimum: 2, maximum: 50000}
         seed: {type: integer, minimum: 0, maximum: 9007199254740992, default: 1}
@@ -740,7 +763,7 @@ components:
         account: {type: string, maxLength: 64, default: ''}
         covers_origin: {type: boolean, default: true}
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
-        statistics_share: {type: number, minimum: 0.001, maximum: 0.5, default: 0.5}
+        statistics_share: {type: number, minimum: 0.001, maximum: 0.99, default: 0.5}
         budget_per_round: {type: number, minimum: 1.0e-12, maximum: 10000.0, default: 1.0}
         spending_exponent: {type: number, minimum: 1, maximum: 100, default: 1.0}
         mean_norm: {type: number, minimum: 0.001, maximum: 1, default: 1.0}
@@ -748,6 +771,17 @@ components:
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
       required: [epsilon]
+    Comparison:
+      description: What an evaluation job compares. Its version 0 is the candidate.
+      type: object
+      properties:
+        baseline: {type: string, pattern: '^[A-Za-z0-9._-]{1,64}(@[0-9]{1,9})?(?!\n)$'}
+        candidate: {type: string, pattern: '^[A-Za-z0-9._-]{1,64}(@[0-9]{1,9})?(?!\n)$'}
+        baseline_blocks:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        stripe_count: {type: integer, minimum: 1, maximum: 256}
+      required: [baseline, candidate, baseline_blocks, stripe_count]
     Manifest:
       description: One version of the model. Its digest is that of its bytes as served.
       type: object
@@ -766,6 +800,7 @@ components:
           - {$ref: '#/components/schemas/Change'}
           - {type: 'null'}
           default: null
+        contributors: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
       required: [job_id, version, parent, blocks]
     Change:
       description: What a round changed.

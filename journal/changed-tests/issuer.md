@@ -1,5 +1,6 @@
-# Checks that the compressed contributor list changed
+# Checks that a job's delta and the compressed contributor list changed
 
 | Test | Change | Reason |
 |---|---|---|
+| `audit/test_privacy_checks.py`, rounds past the budget | It also plants its bug in `key_holder/store.py` | That module now computes the limit |
 | `deterministic/test_promises.py`, a failure after the release | It compares the version's list with the release without `envelope_digest` | The list omits that field. The update's digest, which is still compared, covers the envelope |

@@ -15,7 +15,7 @@ from fedlap.client.state import privacy
 from fedlap.client.state.job import JobState
 from fedlap.client.state.pacing import Pacer
 from fedlap.codec.ring import get_word_dtype
-from fedlap.key_holder import budgets, mask_sums
+from fedlap.key_holder import budgets, mask_sums, store
 from fedlap.key_holder.server import ENDPOINTS
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.job import JobSpec
@@ -176,7 +176,7 @@ async def test_wrong_noise(tmp_path, monkeypatch, name, replacement, expected_pa
 
 
 async def test_rounds_past_the_budget(tmp_path, monkeypatch):
-    for module in (budget, privacy, budgets):
+    for module in (budget, privacy, budgets, store):
         monkeypatch.setattr(module, "compute_max_cost", lambda *call: 1.01 * compute_max_cost(*call))
     assert "exceeds its budget" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]
 
