@@ -12,6 +12,9 @@ demo and the simulation; the README and the performance page were written after 
 | Rounds | [One planner, tuned on a fleet model](planner.md) |
 |  | [A round as one state machine](round-machine.md) |
 |  | [Check-ins on the aggregators](check-in-tier.md) |
+|  | [The service sets the check-in rate](check-in-rate.md) |
+|  | [Idle check-ins in worker processes](check-in-workers.md) |
+|  | [Concurrent jobs at the aggregators and on the client](job-sessions.md), and [the tests that changed](changed-tests/job-sessions.md) |
 |  | [One long poll at the leader carries announcements, tickets and deadlines](check-in.md) |
 |  | [Deadlines from measured times](pacing.md) |
 |  | [Rotation by a steady stream of invitations](selection.md) |
