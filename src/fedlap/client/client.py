@@ -81,7 +81,9 @@ class Client:
             self._feed_input(ops.AvailabilityChanged(is_available))
 
     def _feed_input(self, event: ops.Input) -> None:
-        if self._machine is None or (self._exit.done() and not isinstance(event, ops.ShutdownRequested)):
+        # After a cancellation the machine runs until the shutdown, so that it stores a last "stale" answer.
+        has_exited = self._machine is None or (self._exit.done() and not self._exit.cancelled())
+        if self._machine is None or (has_exited and not isinstance(event, ops.ShutdownRequested)):
             return
         store = self._store
         snapshot = ops.Snapshot(

@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any, Literal, cast
+from weakref import WeakSet
 
 import msgspec
 
@@ -43,6 +44,8 @@ from fedlap.simulation.scenario.availability import Task
 
 _MOVED_RETRY_SHARE = 0.3
 """Share of the cut uploads whose retry reaches another aggregator."""
+_REPEATED_SHARE = 0.5
+"""Share of the late uploads that repeat one that was on time."""
 _LATE_DELIVERY_TIMEOUT_ROUNDS = 10
 _SHUTDOWN_SECONDS = 3.0
 """After the end of its task, a client has this long to give up its invitation."""
@@ -95,19 +98,28 @@ class Session:
         self._on_training_start = on_training_start
         self._recorder = Recorder(phone.client_id, context.write_record, context.recorded_digests)
         self._tasks = asyncio.TaskGroup()
+        self._late_deliveries: WeakSet[asyncio.Task[None]] = WeakSet()
         self._unsaved_updates: dict[int, UpdateCreated] = {}
         self._last_invitation = CheckInReply(is_invited=False)
         self._http = PhoneHttpClient(worker.ca_certificate, phone, context.links)
 
     async def run_client(self) -> float:
         """Return the monotonic time at which the client's next check-in is due."""
-        await run_until_first_exit(self._should_end.wait(), self._wait_for_task_end(), self._run_process())
+        await run_until_first_exit(self._wait_for_end(), self._wait_for_task_end(), self._run_process())
         return self._check_in_time
 
     def kill_client(self, is_silent: bool) -> None:
         if is_silent:
             self._http.sockets.silence_connections()
         self._should_end.set()
+
+    async def _wait_for_end(self) -> None:
+        """Late deliveries end before the client, which could no longer act on their answers."""
+        try:
+            await self._should_end.wait()
+        finally:
+            for task in self._late_deliveries:
+                task.cancel()
 
     async def _wait_for_task_end(self) -> None:
         await self._availability.wait_until(False)
@@ -166,8 +178,9 @@ class Session:
             return await store.save_update(await self._add_defect(update, record))
         self._recorder.write_record(record)
         if self._generator.random() < self._behaviour.delayed_fraction:
-            is_repeat = self._generator.random() < 0.5
+            is_repeat = self._generator.random() < _REPEATED_SHARE
             task = self._tasks.create_task(self._deliver_late(update, "repeat" if is_repeat else "held_back"))
+            self._late_deliveries.add(task)
             if not is_repeat:
                 await asyncio.shield(task)
                 return update
