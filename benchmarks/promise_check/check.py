@@ -48,7 +48,7 @@ def check_records(
     findings += [f"refusal: {detail}" for detail in refusals]
     findings += [f"P2: {detail}" for detail in checker.check_replays()]
     findings += [f"P1: {detail}" for detail in _check_backups(events)]
-    findings += [f"P3: {detail}" for detail in _check_job_order(history, list(histories))]
+    findings += [f"P3: {detail}" for detail in _check_job_order(history, events)]
     findings += [f"P5: {detail}" for detail in _check_spools(history, events)]
     findings += [f"operator: {detail}" for detail in _check_operators(events, histories)]
     commands = [event for event in events if isinstance(event, CommandEnded)]
@@ -99,17 +99,32 @@ def _check_spools(history: History, events: list[Event]) -> Iterator[str]:
                 yield f"{node_id} holds an update after every job has ended"
 
 
-def _check_job_order(history: History, job_ids: list[str]) -> Iterator[str]:
-    """A client never returns to an earlier job. `job_ids` are in the order of submission."""
-    indices: defaultdict[str, int] = defaultdict(int)
+def _list_predecessors(events: list[Event]) -> dict[str, set[str]]:
+    """Return by job those that it continues, and those that had ended before its submission."""
+    end_times: dict[str, float] = {}
+    predecessors: dict[str, set[str]] = {}
+    for event in events:
+        if isinstance(event, StateCollected):
+            end_times = dict.fromkeys(event.chains, event.time) | end_times
+        elif isinstance(event, CommandEnded) and event.action == "submit":
+            ended_ids = {job_id for job_id, time in end_times.items() if time < event.start_time}
+            predecessors.setdefault(event.job_id, {event.origin_id, *ended_ids})
+        elif isinstance(event, CommandEnded) and event.phase in ("finished", "cancelled"):
+            end_times.setdefault(event.job_id, event.time)
+    return predecessors
+
+
+def _check_job_order(history: History, events: list[Event]) -> Iterator[str]:
+    """A client never returns to a job that had ended before one of its later jobs started."""
+    predecessors, ended_ids = _list_predecessors(events), defaultdict[str, set[str]](set)
     changes = [*history.get_records(records.JobOpened), *history.get_records(records.PresenceChanged)]
     for change in sorted(changes, key=lambda record: record.time):
         if isinstance(change, records.JobOpened):
-            if job_ids.index(change.job_id) < indices[change.client_id]:
+            if change.job_id in ended_ids[change.client_id]:
                 yield f"{change.client_id} returned to the earlier job {change.job_id}"
-            indices[change.client_id] = job_ids.index(change.job_id)
+            ended_ids[change.client_id].update(predecessors.get(change.job_id, ()))
         elif change.is_disk_replaced:
-            indices[change.client_id] = 0
+            ended_ids[change.client_id].clear()
 
 
 def _check_operators(events: list[Event], histories: dict[str, History]) -> Iterator[str]:
