@@ -608,6 +608,11 @@ components:
           maxProperties: 16
           default: {}
         priority: {type: number, minimum: 0.01, maximum: 100.0, default: 1.0}
+        periods:
+          type: array
+          items: {type: string}
+          maxItems: 64
+          default: []
       required: [rounds, clients_per_round]
     AttributeRange:
       description: Inclusive bounds. A number is compared as a number, and a text as a version such as "0.5.1".
@@ -770,6 +775,16 @@ components:
         mean_rounds: {type: number, minimum: 1, maximum: 10000.0, default: 1.0}
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
+        remaining_epsilon:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        cumulative_epsilon:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
       required: [epsilon]
     Comparison:
       description: What an evaluation job compares. Its version 0 is the candidate.

@@ -42,6 +42,7 @@ export function findPolicyViolation(descriptor, privacy) {
   if (!privacy) return "the profile has no [privacy] table";
   if (descriptor.format_version !== 5) return `the job has format ${descriptor.format_version}, which no longer runs`;
   if (descriptor.comparison) return "this client does not take part in evaluation jobs";
+  if (descriptor.spec.periods?.length) return "the job names periods, and this client does not date its data";
   if (!masking) {
     const isAllowed = privacy.allow_plain_updates && getTotalEpsilon(privacy) === Infinity;
     return isAllowed ? null : "the policy does not allow plain updates";

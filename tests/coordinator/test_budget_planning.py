@@ -76,7 +76,9 @@ class Planner:
         job = create_descriptor(job_id, spec, layout, origin and f"{origin.job_id}@0")
         account = origin.guarantee.account if origin else job_id
         with mock.patch("fedlap.coordinator.api.planning_inputs.find_ledger_entries", return_value=None):
-            reply = await fetch_policy(self, account, origin and origin.job_id, spec.eligibility)
+            reply = await fetch_policy(
+                self, account, origin and origin.job_id, spec.eligibility, spec.periods
+            )
         return plan_job(job, reply, origin)
 
     def record_job(self, job, phase):
@@ -110,7 +112,8 @@ class Planner:
 
 @contextlib.asynccontextmanager
 async def run_planner(policy=POLICY, enrolled_count=2):
-    async with run_key_holders(policy, rounds=ROUND_COUNT, clients_per_round=2) as holders:
+    periods = ("2027-01",) if policy.budget_period else ()
+    async with run_key_holders(policy, rounds=ROUND_COUNT, clients_per_round=2, periods=periods) as holders:
         planner = Planner(holders)
         await planner.enrol_clients(enrolled_count)
         yield planner

@@ -4,8 +4,11 @@ import time
 
 import pytest
 
+from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.chats.files import ChatFile
-from tests.support.checkpoints import create_messages
+from fedlap.training.trainer import ChatTrainer
+from tests.support.checkpoints import create_checkpoint, create_messages
+from tests.support.imported_job import ImportedJob
 from tests.training.test_held_out import write_records
 
 PERIODS = ("undated", "2026-12", "2027-01", "2027-02")
@@ -59,3 +62,21 @@ def test_chats_of_other_periods_change_no_selected_row(tmp_path):
     file.refresh_index()
 
     assert file.index.tolist() == expected and len(expected) == 50
+
+
+@pytest.mark.parametrize(
+    ("created_at", "is_read"), [("2027-01-15", True), ("2027-02-15", False), (None, False)]
+)
+def test_a_client_without_a_chat_of_the_period_takes_part_with_zeros(tmp_path, created_at, is_read):
+    policy = PrivacyPolicy(min_sum_size=2, budget_period="month")
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy, periods=("2027-01",))
+    records = [
+        {"messages": create_messages("a", f"b{index}"), "created_at": created_at} for index in range(50)
+    ]
+    trainer = ChatTrainer(write_records(tmp_path / "chats", records))
+    trainer.select_periods(("2027-01",))
+
+    assert job.load_trainer(trainer) == 1
+    assert (trainer.evaluate_held_out() is not None) == is_read
+    trainer.start_round(0, 0)
+    assert trainer.train_step() == is_read == trainer.finish_round().delta.any()

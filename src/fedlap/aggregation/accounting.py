@@ -40,6 +40,15 @@ def compute_max_cost(epsilon: float, delta: float = PRIVACY_DELTA) -> float:
     return _find_boundary(lambda cost: _compute_delta(cost, epsilon) <= delta, 0.0, _MAX_EPSILON)
 
 
+def compute_epsilon(cost: float) -> float:
+    """Return the inverse of compute_max_cost, or for a huge cost an upper bound on it."""
+    if cost <= 0:
+        return 0.0
+    if (bound := cost / 2 + math.sqrt(-2 * cost * math.log(PRIVACY_DELTA))) > _MAX_EPSILON:
+        return bound
+    return _find_boundary(lambda epsilon: _compute_delta(cost, epsilon) <= PRIVACY_DELTA, bound, 0.0)
+
+
 def compute_unit_costs(job: JobDescriptor) -> tuple[float, float]:
     """Return the cost of an update's statistics, and that of its values at the full norm in a new block."""
     cost, share = job.get_masking().noise_multiplier ** -2, job.get_guarantee().statistics_share

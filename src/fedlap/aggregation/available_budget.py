@@ -12,6 +12,7 @@ from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.protocol.fleet_messages import SampledClient
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CostQuantile, CostQuantiles, PolicyReply, RecordedCosts
+from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import FormalGuarantee
 
 
@@ -25,7 +26,11 @@ class JobUsage(NamedTuple):
 
 
 def summarise_reports(
-    sample: FleetSample, account: str | None, total_epsilon: float, client_ids: Container[str] | None = None
+    sample: FleetSample,
+    account: str | None,
+    total_epsilon: float,
+    client_ids: Container[str] | None = None,
+    periods: Periods = (),
 ) -> Iterator[CostQuantiles]:
     """Yield for each job what its clients last reported to have spent in `account`, or with None in all.
 
@@ -34,6 +39,8 @@ def summarise_reports(
     max_total_cost = compute_max_cost(total_epsilon)
 
     def get_spent_cost(client: SampledClient) -> float:
+        if periods and not (client.periods and set(client.periods) <= set(periods)):
+            return 0.0  # The report may describe another period.
         if account is None and client.budget and client.budget.remaining_total_cost is not None:
             return max_total_cost - client.budget.remaining_total_cost
         return client.unavailable_cost if account in (None, client.account) else 0.0

@@ -7,8 +7,9 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.accounting import compute_epsilon, compute_max_cost
 from fedlap.aggregation.allowance import compute_spending_share
 from fedlap.aggregation.cost_quantiles import get_costs, list_last_ranks
 from fedlap.aggregation.tenure import TENURE_MARGIN, choose_private_tenure
@@ -88,6 +89,8 @@ def _choose_budget(
         if count_paying_clients(max_cost - spent_costs) >= cohort_size:
             cause = f"the policy's max_total_epsilon = {total_epsilon:g} covers all jobs of a client"
             option = "the key holders' --max-total-epsilon"
+        if job.spec.periods:
+            cause, option = f"{cause}, in {', '.join(job.spec.periods)}", f"{option}, or name later periods"
         absent_note = (
             f"The plan omits {absent_count:,} clients that did not train in earlier jobs and have not "
             "checked in: start them, or state fleet_size. "
@@ -223,4 +226,10 @@ def plan_guarantee(
         fleet_size=fleet_size,
         mean_round_cost=min(round_cost, plan.budget / spec.rounds),
     )
+    if (max_cost := compute_max_cost(reply.policy.total_epsilon)) < math.inf:
+        median_cost = float(get_costs(reply.costs.total_costs, np.array([fleet_size // 2 + 1]))[0])
+        remaining_epsilon = round(compute_epsilon(max_cost - median_cost - plan.budget), 2)
+        guarantee = replace(guarantee, remaining_epsilon=remaining_epsilon)
+    if spec.periods:
+        guarantee = replace(guarantee, cumulative_epsilon=compute_epsilon(reply.costs.max_cumulative_cost))
     return guarantee, max(1 / math.sqrt(statistics_cost + value_cost), reply.policy.min_noise)

@@ -14,6 +14,7 @@ from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.eligibility import Condition, is_eligible
 from fedlap.protocol.fleet_messages import FleetSnapshot, SampledClient, SampleSnapshot
+from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import FormalGuarantee
 
 RETENTION_SECONDS = 7 * 86_400.0
@@ -70,6 +71,7 @@ class FleetSample:
         version: int,
         now: float,
         guarantee: FormalGuarantee | None = None,
+        periods: Periods = (),
     ) -> None:
         """`guarantee` and the latest `version` are those of `job_id`, which the report is for."""
         self.discard_expired_clients(now)
@@ -94,7 +96,7 @@ class FleetSample:
             budget = None if is_unable else check_in.budget
             if budget and guarantee:
                 cost = compute_max_cost(guarantee.epsilon, guarantee.delta) - budget.remaining_cost
-                client = replace(client, account=guarantee.account, unavailable_cost=cost)
+                client = replace(client, account=guarantee.account, periods=periods, unavailable_cost=cost)
             _merge_client(self._open_job(job_id), replace(client, budget=budget, first_budget=budget))
 
     def record_load_failure(self, client_id: str, token_id: str, job_id: str, now: float) -> None:

@@ -3,11 +3,12 @@
 from msgspec.structs import replace
 
 from fedlap.aggregation.planning import BLANK_KEY, add_masking, require_min_sum_size
-from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.policy import find_period_violation, find_policy_violation
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, create_schedule
 from fedlap.protocol.key_holder_messages import PolicyReply
+from fedlap.protocol.privacy import PrivacyPolicy
 
 
 def plan_job(
@@ -20,6 +21,8 @@ def plan_job(
     _require_decodable(job)
     if origin is not None and job.origin is not None:
         job = _continue_schedule(job, origin, int(job.origin.rpartition("@")[2]))
+    if violation := find_period_violation(job, reply.policy if reply else PrivacyPolicy()):
+        raise InvalidInputError(violation)
     if reply is None:
         if job.spec.secure_aggregation:
             raise InvalidInputError(

@@ -12,6 +12,7 @@ from fedlap.aggregation.range_check import compute_min_half_ring
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
+from fedlap.protocol.periods import parse_period
 from fedlap.protocol.privacy import (
     DEFAULT_EPSILON,
     DEFAULT_EVALUATION_EPSILON,
@@ -19,6 +20,7 @@ from fedlap.protocol.privacy import (
     MAX_EVALUATION_SET_COUNT,
     OPERATOR_KEYS_WARNING,
     PLAIN_PRIVACY,
+    PRIVACY_DELTA,
     STRIPE_COUNT,
     UNRECORDED_KEYS_WARNING,
     EnvelopeKey,
@@ -186,6 +188,9 @@ def describe_privacy(job: JobDescriptor) -> str:
             f"With {job.guarantee.fleet_size:,} clients, {job.spec.clients_per_round:,} a round, "
             f"{tuning.describe_expected_gain(job)}."
         )
+    if job.guarantee and (remaining_epsilon := job.guarantee.remaining_epsilon) is not None:
+        rest = f"epsilon {remaining_epsilon:g}" if remaining_epsilon else "nothing"
+        sentences.append(f"A typical client that spends all that it allows has {rest} left for other jobs.")
     return " ".join(sentences)
 
 
@@ -209,8 +214,15 @@ def describe_guarantee(job: JobDescriptor, *, trusts_retired_job: bool = False) 
             f"No formal guarantee for the model: it continues {origin}, whose training this job's noise "
             f"{verb}. {noise}, which bounds only what the later rounds add."
         )
-    scope = ", together with the jobs that it continues" if job.origin else ""
+    scope, unit = ", together with the jobs that it continues" if job.origin else "", "client"
+    if periods := job.spec.periods:
+        length = next(filter(None, (parse_period(name).length for name in periods)), "period")
+        unit = f"client and {length}, for its chats of {' and of '.join(periods)}"
+    if guarantee.cumulative_epsilon is not None:
+        bound = math.ceil(round(10 * guarantee.cumulative_epsilon, 6)) / 10
+        scope += f". Over all periods, in all jobs up to this one, a client's epsilon is at most {bound:g}"
+        scope += f" at delta {PRIVACY_DELTA:g}" * (guarantee.delta != PRIVACY_DELTA)
     return (
-        f"Differential privacy per client: epsilon {guarantee.epsilon:g}, delta {guarantee.delta:g}{scope}. "
+        f"Differential privacy per {unit}: epsilon {guarantee.epsilon:g}, delta {guarantee.delta:g}{scope}. "
         f"{noise}."
     )

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from fedlap.aggregation.envelope import is_envelope_key_certified
 from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.periods import EXAMPLE_NAMES, parse_period
 from fedlap.protocol.privacy import PrivacyPolicy
 
 MAX_DEVIATION = 2**24
@@ -24,6 +25,8 @@ def find_policy_violation(
         job.masking and job.spec.rounds == 1 and len(job.comparison.baseline_blocks) == len(job.layout.blocks)
     ):
         return "an evaluation needs secure aggregation, one round and a baseline with all blocks"
+    if violation := find_period_violation(job, policy):
+        return violation
     if (masking := job.masking) is None:
         if policy.allow_plain_updates and policy.total_epsilon == math.inf:
             return None
@@ -46,6 +49,18 @@ def find_policy_violation(
     if masking.guarantee is None and job.spec.clients_per_round < set_count * masking.min_sum_size:
         return f"without noise, clients_per_round must be at least {set_count} x the minimum sum size"
     return _find_mechanism_violation(job)
+
+
+def find_period_violation(job: JobDescriptor, policy: PrivacyPolicy) -> str | None:
+    names, length = job.spec.periods, policy.budget_period
+    if length is None:
+        return "the job names periods, and the policy has no budget period" if names else None
+    if not names or any(parse_period(name).length not in (None, length) for name in names):
+        return (
+            f"the policy has a budget per {length}, so the job must name the {length}s whose chats it reads, "
+            f'as in periods = ["{EXAMPLE_NAMES[length]}", "undated"]'
+        )
+    return None
 
 
 def _find_mechanism_violation(job: JobDescriptor) -> str | None:

@@ -10,6 +10,7 @@ from fedlap.cli.options import (
     DEFAULT_PROFILE_PATH,
     REDEPLOY_INSTRUCTION,
     AllowPlainOption,
+    BudgetPeriodOption,
     ClusterOption,
     JsonOption,
     MaxEpsilonOption,
@@ -99,6 +100,7 @@ def initialise_cluster(
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
+    budget_period: BudgetPeriodOption = None,
     base_port: Annotated[int, typer.Option(help="First port for nodes without one.")] = 7400,
     public_url: Annotated[str | None, typer.Option(help=_PUBLIC_URL_HELP)] = None,
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
@@ -108,7 +110,9 @@ def initialise_cluster(
     from fedlap.operations.key_holders import PolicyOptions
     from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, list_topologies
 
-    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
+    options = PolicyOptions(
+        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
+    )
     changes.create_cluster(
         cluster,
         coordinators,
@@ -225,6 +229,7 @@ def add_key_holders(
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
+    budget_period: BudgetPeriodOption = None,
     grant: Annotated[
         Path | None, typer.Option(help="Use the key holders whose `key-holder grant` wrote this file.")
     ] = None,
@@ -235,7 +240,7 @@ def add_key_holders(
     from fedlap.operations import provisioning
 
     options = setup.PolicyOptions(
-        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon
+        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
     )
     if grant is None:
         topology = provisioning.load_topology(cluster)

@@ -44,7 +44,7 @@ def validate_job(
     from fedlap.operations.key_holders import CLUSTER_POLICY_SOURCE, describe_policy, find_policy
 
     spec, _ = load_job_file(job_file)
-    found = None if origin else asyncio.run(find_policy(profile, spec.eligibility))
+    found = None if origin else asyncio.run(find_policy(profile, spec.eligibility, spec.periods))
     if spec.eligibility:
         clients = None
         if origin or (found and found[1] == CLUSTER_POLICY_SOURCE):

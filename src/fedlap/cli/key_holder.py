@@ -9,6 +9,7 @@ from fedlap.cli import cluster
 from fedlap.cli.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     AllowPlainOption,
+    BudgetPeriodOption,
     JsonOption,
     MaxEpsilonOption,
     MaxTotalEpsilonOption,
@@ -81,12 +82,15 @@ def initialise_key_holders(
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
+    budget_period: BudgetPeriodOption = None,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Create key holders apart from any cluster, as another team or organisation does."""
     from fedlap.operations.key_holders import PolicyOptions, create_separate_key_holders
 
-    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
+    options = PolicyOptions(
+        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
+    )
     create_separate_key_holders(directory, key_holders, options)
     cluster.print_nodes(directory)
     typer.echo("Start each with `fedlap node DIRECTORY`, and write a grant with `fedlap key-holder grant`.")
@@ -155,12 +159,15 @@ def set_policy(
     allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
+    budget_period: BudgetPeriodOption = None,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Change the given parts of the policy. A client follows it once it is enrolled again."""
     from fedlap.operations.key_holders import PolicyOptions, change_policy, describe_policy
 
-    options = PolicyOptions(min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon)
+    options = PolicyOptions(
+        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
+    )
     typer.echo(f"{describe_policy(change_policy(directory, options))}\n{_REDEPLOY_INSTRUCTION}")
     typer.echo("They then refuse every masked job that it forbids, running and queued ones too.")
     typer.echo("Clients keep the previous policy until `fedlap key-holder enrol` enrols them again.")

@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from fedlap.cli import (
+    budget,
     cdn,
     client,
     cluster,
@@ -31,6 +32,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
+app.add_typer(budget.app, name="budget")
 app.add_typer(cdn.app, name="cdn")
 app.add_typer(client.app, name="client")
 app.add_typer(cluster.app, name="cluster")

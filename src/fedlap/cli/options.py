@@ -54,6 +54,12 @@ MaxTotalEpsilonOption = Annotated[
         help="Largest epsilon of a client over all jobs. Default: a stated --max-epsilon, else inf."
     ),
 ]
+BudgetPeriodOption = Annotated[
+    Literal["day", "week", "month", "quarter", "year", "none"] | None,
+    typer.Option(
+        help="Give the chats of each such period their own budget, by their created_at. Default: none."
+    ),
+]
 RotationStepArgument = Annotated[
     Literal["add", "activate", "retire"], typer.Argument(help="Run them in this order.")
 ]

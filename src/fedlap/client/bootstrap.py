@@ -76,6 +76,10 @@ def restrict_enrolment(enrolment: Enrolment, limit: PrivacyPolicy) -> Enrolment:
         allow_plain_updates=enrolment.allow_plain_updates and limit.allow_plain_updates,
         max_epsilon=min(enrolment.job_epsilon, limit.job_epsilon),
         max_total_epsilon=min(enrolment.total_epsilon, limit.total_epsilon),
+        budget_period=limit.budget_period,
+        budget_start=limit.budget_start
+        and enrolment.budget_start
+        and max(limit.budget_start, enrolment.budget_start),
     )
     return replace(enrolment, **asdict(policy))
 

@@ -19,6 +19,7 @@ from fedlap.protocol.encoding import Count, Digest, Message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import STRIPE_COUNT
 
 UNKNOWN_COST = sys.float_info.max
@@ -127,6 +128,7 @@ class JobCharges(Message, frozen=True):
     """Of the rounds for which it has created an update."""
     cluster_id: str = ""
     """The scope of `account`, which is a job id. If it is unknown, the cost counts in every cluster."""
+    periods: Periods = ()
 
 
 class PrivacyLedger(Message, frozen=True):

@@ -69,6 +69,9 @@ class Trainer(Protocol):
     copy. With the attribute `reads_revisions = True`, load_model and write_block get a Revision in place of
     each array, which reads any range of the block from the store.
 
+    A job with periods needs `select_periods(self, periods: tuple[str, ...])`, which precedes each load_model.
+    Unless it is empty, the trainer reads only data of the days of fedlap.protocol.periods.parse_period.
+
     A trainer that needs the round's number may have `set_round_number(self, round_number: int)`, which
     precedes the round's evaluation and start_round.
 

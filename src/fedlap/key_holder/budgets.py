@@ -9,6 +9,7 @@ import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
+from datetime import date
 from typing import NamedTuple
 
 import msgspec
@@ -32,6 +33,7 @@ from fedlap.protocol.ledger_messages import (
     compute_entry_digest,
     hash_client_id,
 )
+from fedlap.protocol.periods import BudgetScope, Periods
 
 # Subjects whose spending is in memory at once.
 _SUBJECTS_PER_READ = 512
@@ -56,10 +58,13 @@ def _list_round_costs(key: RoundKey, spending: Spending) -> dict[int, float]:
     }
 
 
-def _estimate_charge(job: JobDescriptor, key: RoundKey, spending: Spending) -> float:
+def _estimate_charge(
+    job: JobDescriptor, key: RoundKey, spending: Spending, budget_start: date | None
+) -> float:
     """Return what a client with `spending` would pay for the round `key`."""
+    scope = BudgetScope(key.periods, budget_start)
     remaining_cost = compute_max_cost(job.get_guarantee().epsilon, job.get_guarantee().delta) - sum_costs(
-        spending, key.account
+        spending, key.account, scope
     )
     allowance = Allowance(job, remaining_cost, _list_round_costs(key, spending))
     if not allowance.can_afford([key.round]):
@@ -67,9 +72,11 @@ def _estimate_charge(job: JobDescriptor, key: RoundKey, spending: Spending) -> f
     return allowance.charge_round(key.round)[0].round_costs[key.round]
 
 
-def is_affordable(cost: float, spending: Spending, max_costs: Mapping[str | None, float]) -> bool:
+def is_affordable(
+    cost: float, spending: Spending, max_costs: Mapping[str | None, float], scope: BudgetScope
+) -> bool:
     """`max_costs` is by account. None stands for all accounts together."""
-    return all(sum_costs(spending, key) + cost <= limit for key, limit in max_costs.items())
+    return all(sum_costs(spending, key, scope) + cost <= limit for key, limit in max_costs.items())
 
 
 def _list_open_keys(job: JobKeyRecord, descriptor: JobDescriptor) -> list[RoundKey]:
@@ -80,7 +87,8 @@ def _list_open_keys(job: JobKeyRecord, descriptor: JobDescriptor) -> list[RoundK
 class Budgets:
     """`ledger` must have loaded the root of the states that the calls receive."""
 
-    def __init__(self, blobs: BlobReader, ledger: LedgerReader) -> None:
+    def __init__(self, blobs: BlobReader, ledger: LedgerReader, budget_start: date | None = None) -> None:
+        self._budget_start = budget_start
         self._blobs = blobs
         self._ledger = ledger
         self._rounds: dict[bytes, _LoadedRound] = {}
@@ -121,11 +129,12 @@ class Budgets:
         )
         open_costs = dict(await self._load_open_costs(state.jobs.values()))
         open_costs.pop(key, None)
+        scope = BudgetScope(key.periods, self._budget_start)
 
         def charge_subject(subject: str, spending: Spending) -> None:
             round_costs = _list_round_costs(key, spending)
             cost = compute_round_cost(job, round_costs, key.round, norm_factors[subject])
-            if len(round_costs) + 1 <= max_round_count and is_affordable(cost, spending, max_costs):
+            if len(round_costs) + 1 <= max_round_count and is_affordable(cost, spending, max_costs, scope):
                 costs[subject] = cost
 
         await self._visit_subjects(norm_factors, open_costs, charge_subject)
@@ -144,7 +153,7 @@ class Budgets:
             def charge_subject(subject: str, spending: Spending) -> None:
                 for key in keys:
                     costs[key][subject] = spending.setdefault(
-                        key, _estimate_charge(descriptor, key, spending)
+                        key, _estimate_charge(descriptor, key, spending, self._budget_start)
                     )
 
             subjects = await self._list_subjects(job) if keys else set()
@@ -161,6 +170,7 @@ class Budgets:
         account: str | None,
         revoked_subjects: Iterable[str],
         client_ids: Collection[str] | None = None,
+        periods: Periods = (),
     ) -> RecordedCosts:
         """Return the costs in `account`, or with None in all, as they would be if all jobs ended now."""
         jobs = [job for job in state.jobs.values() if account in (None, job.account)]
@@ -174,6 +184,14 @@ class Budgets:
             charges, sample_bits = await self._ledger.read_sample(account)
         else:
             charges, sample_bits = await self._ledger.read_subjects(map(hash_client_id, client_ids)), 0
+
+        scope = BudgetScope(periods, self._budget_start)
+        pairs = self._ledger.entry_set.account_periods | {
+            (job.account, job.periods) for job in state.jobs.values() if job.account is not None
+        }
+        pairs = {pair for pair in pairs if account in (None, pair[0])}
+        # A job's costs count in each of its periods, so the limit of any one of them bounds the job.
+        budgets = {(max(names),) if names else key for key, names in (*pairs, (None, periods))} - {None}
 
         def summarise_sample() -> RecordedCosts:
             spendings = self._ledger.entry_set.sum_charges(charges)
@@ -192,13 +210,19 @@ class Budgets:
             for descriptor, keys, subjects in cohorts:
                 for spending in select_sampled(subjects).values():
                     for key in keys:
-                        spending.setdefault(key, _estimate_charge(descriptor, key, spending))
+                        spending.setdefault(
+                            key, _estimate_charge(descriptor, key, spending, self._budget_start)
+                        )
             revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
-            totals = [
-                sum_costs(item, account) for key, item in spendings.items() if key not in revoked_hashes
-            ]
+            unrevoked = [item for key, item in spendings.items() if key not in revoked_hashes]
             return RecordedCosts(
-                summarise_costs(totals, 1 << sample_bits), len(revoked_hashes) << sample_bits
+                summarise_costs([sum_costs(item, account, scope) for item in unrevoked], 1 << sample_bits),
+                len(revoked_hashes) << sample_bits,
+                periods=tuple(sorted({name for _, names in pairs for name in names})),
+                budget_count=len(budgets),
+                max_cumulative_cost=max(
+                    (sum_costs(item, account) for item in spendings.values()), default=0.0
+                ),
             )
 
         return await asyncio.to_thread(summarise_sample)

@@ -84,7 +84,7 @@ class KeyHolderLeader:
         get_confirmed_time: Callable[[], float],
     ) -> None:
         """Await `store.start_term` before any request."""
-        self.store = KeyHolderStore(leadership, blobs, cache, revocations, policy.policy.total_epsilon)
+        self.store = KeyHolderStore(leadership, blobs, cache, revocations, policy.policy)
         self._get_confirmed_time = get_confirmed_time
         self._leadership = leadership
         self._blobs = blobs
@@ -158,7 +158,7 @@ class KeyHolderLeader:
         await self._leadership.confirm()
         revoked_subjects = self._revocations.iterate_subjects()
         costs = await self.store.budgets.summarise_costs(
-            self.store.state, request.account, revoked_subjects, request.client_ids
+            self.store.state, request.account, revoked_subjects, request.client_ids, request.periods
         )
         if (earlier_count := self.store.state.released_enrolled_count) is None:
             return costs
@@ -229,7 +229,8 @@ class KeyHolderLeader:
             if not self.store.cost_ledger.entry_set.digests.issuperset(request.origin_entry_digests):
                 raise UnavailableError("the key holders have lost costs since the job was planned")
             account = descriptor.guarantee.account if descriptor.guarantee else None
-            await self.store.record_descriptor(replace(job, account=account), request.descriptor)
+            job = replace(job, account=account, periods=descriptor.spec.periods)
+            await self.store.record_descriptor(job, request.descriptor)
 
     async def end_jobs(self, request: api.EndRequest) -> None:
         async with self._lock:

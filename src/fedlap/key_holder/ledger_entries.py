@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from fedlap.key_holder.charge_runs import Charges
 from fedlap.protocol.ledger_messages import EntryKind, LedgerEntry
+from fedlap.protocol.periods import BudgetScope, Periods
 
 
 class RoundKey(NamedTuple):
@@ -15,6 +16,7 @@ class RoundKey(NamedTuple):
     descriptor_digest: str
     round: int
     """0 for a job's total."""
+    periods: Periods = ()
 
     def create_entry(self, kind: EntryKind, digest: str) -> LedgerEntry:
         return LedgerEntry(kind=kind, digest=digest, **self._asdict())
@@ -24,9 +26,14 @@ Spending = dict[RoundKey, float]
 """The costs of one subject."""
 
 
-def sum_costs(spending: Spending, account: str | None) -> float:
+_ALL_CHATS = BudgetScope()
+
+
+def sum_costs(spending: Spending, account: str | None, scope: BudgetScope = _ALL_CHATS) -> float:
     """Return the cost in `account`, or with None in all accounts."""
-    return sum(cost for key, cost in spending.items() if account is None or key.account == account)
+    return scope.sum_costs(
+        (key.periods, cost) for key, cost in spending.items() if account in (None, key.account)
+    )
 
 
 def _is_earlier_state(entry: LedgerEntry, other: LedgerEntry) -> bool:
@@ -43,6 +50,7 @@ class EntrySet:
         self.digests: set[str] = set()
         self.charge_counts: Counter[str] = Counter()
         """By account."""
+        self.account_periods: set[tuple[str, Periods]] = set()
         self._keys: list[RoundKey] = []
         self._weights: list[int] = []
         """How many times each entry's costs count."""
@@ -52,7 +60,9 @@ class EntrySet:
 
     def add_entry(self, entry: LedgerEntry) -> None:
         """`entry` is new, and the set has its previous_id."""
-        index, key = len(self.entries), RoundKey(entry.account, entry.descriptor_digest, entry.round)
+        index = len(self.entries)
+        key = RoundKey(entry.account, entry.descriptor_digest, entry.round, entry.periods)
+        self.account_periods.add((entry.account, entry.periods))
         self.entries.append(entry)
         self._keys.append(key)
         self._weights.append(1)

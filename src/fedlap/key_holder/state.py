@@ -16,6 +16,7 @@ from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.protocol.log import LogReference
+from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import EnvelopeKey
 
 FORMAT_VERSION: Final = 4
@@ -45,6 +46,7 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     descriptor_digest: str | None = None
     account: str | None = None
     """That of the descriptor's guarantee."""
+    periods: Periods = ()
     released_round: int = 0
     """No round up to this one gets another selection."""
     rounds: dict[int, RoundRecord] = msgspec.field(default_factory=dict)
@@ -60,7 +62,7 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
         return derive_seed(bytes.fromhex(self.private_key), f"noise {self.descriptor_digest}".encode())
 
     def get_round_key(self, round_number: int) -> RoundKey:
-        return RoundKey(self.account or "", self.descriptor_digest or "", round_number)
+        return RoundKey(self.account or "", self.descriptor_digest or "", round_number, self.periods)
 
     def get_draw_secrets(
         self, descriptor: JobDescriptor, round_number: int, term_secret: bytes

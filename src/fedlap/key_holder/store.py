@@ -23,7 +23,7 @@ from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.ledger_messages import compute_selection_digest
 from fedlap.protocol.log import Log
-from fedlap.protocol.privacy import EnvelopeKey
+from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 
@@ -45,7 +45,7 @@ class KeyHolderStore:
         blobs: ReplicaBlobs,
         cache: RoundCache,
         revocations: Revocations,
-        total_epsilon: float,
+        policy: PrivacyPolicy,
     ) -> None:
         self.state = decode_state(leadership.payload)
         """Only ever what is durable on a majority."""
@@ -55,12 +55,12 @@ class KeyHolderStore:
         self._blobs = blobs
         self._cache = cache
         self._revocations = revocations
-        self._total_epsilon = total_epsilon
+        self._total_epsilon = policy.total_epsilon
         self._ledgers: dict[bytes, RoundLedger] = {}
         self._released_rounds: dict[bytes, ReleasedRound] = {}
         self.cost_ledger = CostLedger(blobs)
         """It follows `state`."""
-        self.budgets = Budgets(blobs, self.cost_ledger)
+        self.budgets = Budgets(blobs, self.cost_ledger, policy.budget_start)
 
     async def start_term(self) -> None:
         """Load the ledger's entries and the revocations, and store an earlier format in the current one."""

@@ -1,5 +1,7 @@
 from .backup import create_backup as create_backup
 from .backup import restore_backup as restore_backup
+from .budgets import RemainingBudget as RemainingBudget
+from .budgets import get_budgets as get_budgets
 from .changes import add_aggregator as add_aggregator
 from .changes import create_cluster as create_cluster
 from .changes import distrust_issuer as distrust_issuer

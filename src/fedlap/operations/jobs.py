@@ -35,6 +35,7 @@ from fedlap.protocol.operator_messages import (
     VersionReference,
     validate_idempotency_key,
 )
+from fedlap.protocol.periods import Periods
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.scratch import open_scratch_directory
 
@@ -96,9 +97,10 @@ async def get_cluster_policy(
     account: str | None,
     origin_id: str | None = None,
     eligibility: Eligibility | None = None,
+    periods: Periods = (),
 ) -> PolicyReply | None:
     try:
-        return await client.get_policy(account, origin_id, eligibility)
+        return await client.get_policy(account, origin_id, eligibility, periods)
     except InvalidInputError:
         return None  # The cluster has no key holders.
 
@@ -113,7 +115,11 @@ async def validate_continuation(client: OperatorClient, path: Path, origin: str)
     account = earlier.guarantee.account if earlier.guarantee else None
     spec, _ = load_job_file(path)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.layout, f"{status.job_id}@{version}")
-    return plan_job(job, await get_cluster_policy(client, account, status.job_id, spec.eligibility), earlier)
+    return plan_job(
+        job,
+        await get_cluster_policy(client, account, status.job_id, spec.eligibility, periods=spec.periods),
+        earlier,
+    )
 
 
 async def validate_evaluation(client: OperatorClient, path: Path) -> JobDescriptor:

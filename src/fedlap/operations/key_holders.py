@@ -6,7 +6,9 @@ import math
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -34,6 +36,7 @@ from fedlap.operations.topology import Topology
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
 from fedlap.protocol.key_holder_messages import PolicyReply
+from fedlap.protocol.periods import PeriodLength, Periods
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.security.machines import GRANT_NAME
 from fedlap.security.tokens import Identity, TokenVerifier, read_unverified_claims
@@ -56,9 +59,18 @@ class PolicyOptions:
     allow_plain_updates: bool | None = None
     max_epsilon: float | None = None
     max_total_epsilon: float | None = None
+    budget_period: PeriodLength | Literal["none"] | None = None
 
     def apply_to(self, policy: PrivacyPolicy) -> PrivacyPolicy:
         changes = {name: value for name, value in vars(self).items() if value is not None}
+        if self.budget_period == "none":
+            # Without a period, the limit that each one had holds for all chats together.
+            changes |= {"budget_period": None, "budget_start": None}
+            if policy.budget_period:
+                changes.setdefault("max_total_epsilon", policy.total_epsilon)
+        elif self.budget_period and policy.budget_period is None:
+            # Jobs without periods run until the key holders restart, which this allows a day for.
+            changes["budget_start"] = datetime.now(UTC).date() + timedelta(days=2)
         try:
             return msgspec.convert(msgspec.structs.asdict(policy) | changes, PrivacyPolicy)
         except msgspec.ValidationError as error:
@@ -200,7 +212,7 @@ CLUSTER_POLICY_SOURCE = "the cluster's key holders"
 
 
 async def find_policy(
-    profile_path: Path, eligibility: Eligibility | None = None
+    profile_path: Path, eligibility: Eligibility | None = None, periods: Periods = ()
 ) -> tuple[PolicyReply | None, str] | None:
     """Return the policy of the cluster of `profile_path` (None without key holders), and its source."""
     if not profile_path.exists():
@@ -208,7 +220,7 @@ async def find_policy(
     profile = load_access_profile(profile_path)
     with contextlib.suppress(FedlapError, TimeoutError):
         async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
-            return await get_cluster_policy(client, None, None, eligibility), CLUSTER_POLICY_SOURCE
+            return await get_cluster_policy(client, None, None, eligibility, periods), CLUSTER_POLICY_SOURCE
     if not has_topology(directory := profile_path.parent / KEY_HOLDER_DIRECTORY_NAME):
         return None
     return PolicyReply(load_policy(directory), (), count_enrolments(directory), True), str(directory)
@@ -222,6 +234,7 @@ def describe_policy(policy: PrivacyPolicy) -> str:
     elif not policy.min_noise:
         terms += ["no noise unless a job sets privacy_epsilon"]
     terms += [f"at most {policy.total_epsilon:g} over all jobs"] * (policy.total_epsilon < math.inf)
+    terms += [f"a new budget for the chats of each {policy.budget_period}"] * bool(policy.budget_period)
     allows_plain = policy.allow_plain_updates and policy.total_epsilon == math.inf
     terms += ["plain updates allowed" if allows_plain else "no plain updates"]
     warning = " Sums this small protect no one: use it for demos." * (

@@ -35,6 +35,7 @@ from fedlap.protocol.errors import (
 )
 from fedlap.protocol.fleet_messages import EligibleClients
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
+from fedlap.protocol.periods import Periods
 from fedlap.runtime.leader_finder import LeaderFinder
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.machines import get_replace_command
@@ -149,10 +150,14 @@ class OperatorClient:
         return later_ids
 
     async def get_policy(
-        self, account: str | None = None, origin_id: str | None = None, eligibility: Eligibility | None = None
+        self,
+        account: str | None = None,
+        origin_id: str | None = None,
+        eligibility: Eligibility | None = None,
+        periods: Periods = (),
     ) -> PolicyReply:
         """Return the policy, the eligible clients' costs in `account`, and whether they cover `origin_id`."""
-        query = api.PolicyQuery(eligibility or {}, account, origin_id)
+        query = api.PolicyQuery(eligibility or {}, account, origin_id, periods)
         return await self._call_leader("POST", api.POLICY_PATH, query, PolicyReply)
 
     async def check_submission(self, submission: api.JobSubmission) -> api.SubmissionCheck:

@@ -4,6 +4,7 @@ import msgspec
 
 from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.encoding import Message
+from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import BudgetReport
 
 
@@ -21,6 +22,7 @@ class SampledClient(Message, frozen=True):
     first_budget: BudgetReport | None = None
     """The one with the highest remaining_cost."""
     account: str | None = None
+    periods: Periods = ()
     unavailable_cost: float = 0.0
     """The job's whole budget in `account` less remaining_cost. A restore can drop the job's descriptor."""
 

@@ -11,6 +11,7 @@ from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.encoding import Digest, Identifier
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import ModelLayout, TensorLayout
+from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.privacy import (
     MAX_GAIN_CLIP,
     STRIPE_COUNT,
@@ -103,6 +104,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Only clients whose attributes meet every condition are invited."""
     priority: Annotated[float, msgspec.Meta(ge=0.01, le=100)] = 1.0
     """Jobs that compete for clients fill their cohorts in proportion to it."""
+    periods: Periods = ()
+    """Under a budget period: the job reads only their chats, and each of them pays for every update."""
 
     @property
     def bit_choices(self) -> tuple[int, ...]:
@@ -121,6 +124,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
         if self.kind == "evaluation" and (self.rounds != 1 or not self.secure_aggregation):
             raise ValueError('kind = "evaluation" needs rounds = 1 and secure_aggregation = true')
         normalise_epsilon(self, "privacy_epsilon")
+        for name in self.periods:
+            parse_period(name)
         if self.privacy_epsilon not in (None, "inf") and not self.secure_aggregation:
             raise ValueError("privacy_epsilon needs secure_aggregation = true")
         if self.fleet_size is not None and self.fleet_size < self.clients_per_round:

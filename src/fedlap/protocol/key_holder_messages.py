@@ -6,6 +6,7 @@ import msgspec
 
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.manifest import Contribution
+from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.privacy import EnvelopeKey, Key, PrivacyPolicy
 
 # For coordinators.
@@ -48,6 +49,12 @@ class CostRequest(Message, frozen=True):
     """None is all jobs together."""
     client_ids: Annotated[frozenset[Identifier], msgspec.Meta(max_length=4096)] | None = None
     """None is all clients."""
+    periods: Periods = ()
+    """A client's cost is then that of the one in which it has spent most."""
+
+    def __post_init__(self) -> None:
+        for name in self.periods:
+            parse_period(name)
 
 
 class RecordedCosts(Message, frozen=True):
@@ -58,6 +65,12 @@ class RecordedCosts(Message, frozen=True):
     """Subjects with a cost that `quantiles` omits, because they are revoked."""
     new_count: Count | None = None
     """Clients that were enrolled after the latest release of any job. None if no release is recorded."""
+    periods: tuple[str, ...] = ()
+    """All that any job has named."""
+    budget_count: Count = 0
+    """This many whole budgets cover every job, and one more job with the requested periods."""
+    max_cumulative_cost: float = 0.0
+    """The highest cost of a sampled client over all periods."""
 
 
 class FleetCosts(Message, frozen=True):
@@ -71,6 +84,10 @@ class FleetCosts(Message, frozen=True):
     """Clients that have checked in."""
     origin_entry_digests: tuple[str, ...] | None = None
     """The ledger's entries for all committed rounds behind the requested origin. None if it lacks any."""
+    periods: tuple[str, ...] = ()
+    """All that any job has named."""
+    max_cumulative_cost: float = 0.0
+    """Under a total limit, a bound on a client's cost in all jobs, with one more for requested periods."""
 
 
 class PolicyReply(Message, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message, compute_digest, encode_message
 from fedlap.protocol.manifest import Contribution
+from fedlap.protocol.periods import Periods
 
 # For coordinators.
 COVERAGE_PATH = "/key-holder/v1/costs/coverage"  # CoverageRequest -> Coverage
@@ -50,6 +51,7 @@ class LedgerEntry(Message, frozen=True, kw_only=True):
     account: _Name
     descriptor_digest: _Name
     round: Count = 0
+    periods: Periods = ()
     previous_id: _Name = ""
     """For a release, that of the job's previous round."""
     record_counts: dict[str, int] = msgspec.field(default_factory=dict)

@@ -10,6 +10,7 @@ from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.layout import ModelLayout
+from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.statistics import Gain, JobQuality, RoundStatistics
 from fedlap.protocol.wording import format_count
 
@@ -117,6 +118,11 @@ class PolicyQuery(Message, frozen=True):
     eligibility: Eligibility = msgspec.field(default_factory=dict)
     account: str | None = None
     origin: str | None = None
+    periods: Periods = ()
+
+    def __post_init__(self) -> None:
+        for name in self.periods:
+            parse_period(name)
 
 
 class CommandQuery(Message, frozen=True):

@@ -1,11 +1,13 @@
 """What a client demands of a job, and the masking parameters that a job's descriptor fixes."""
 
 import math
+from datetime import date
 from typing import Annotated, Final, Literal
 
 import msgspec
 
 from fedlap.protocol.encoding import Count, Message
+from fedlap.protocol.periods import PeriodLength
 
 STRIPE_COUNT = 256
 SUM_GROUP_SIZE: Final = 4
@@ -65,6 +67,10 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """Limit for a job together with the jobs that it continues. None is 8, and inf permits no noise."""
     max_total_epsilon: EpsilonSetting = None
     """Limit over all jobs of one client. None is max_epsilon if that is stated, and otherwise inf."""
+    budget_period: PeriodLength | None = None
+    """Both limits then hold for a client's chats of each period, and the total one is never inf."""
+    budget_start: date | None = None
+    """Jobs from before budget_period count against the chats before this day. None is all chats."""
 
     def __post_init__(self) -> None:
         normalise_epsilon(self, "max_epsilon")
@@ -72,7 +78,10 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
     @property
     def total_epsilon(self) -> float:
-        return float(self.max_total_epsilon or self.max_epsilon or math.inf)
+        epsilon = float(self.max_total_epsilon or self.max_epsilon or math.inf)
+        if self.budget_period and epsilon == math.inf:
+            return DEFAULT_EPSILON if self.max_epsilon in (None, "inf") else float(self.max_epsilon)
+        return epsilon
 
     @property
     def job_epsilon(self) -> float:
@@ -123,6 +132,10 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     fleet_size: Count = 0
     mean_round_cost: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 0.0
     """The plan's estimates: the clients, and their mean cost per round."""
+    remaining_epsilon: float | None = None
+    """What the policy's total limit leaves to a median client that spends all that the plan allows."""
+    cumulative_epsilon: float | None = None
+    """Under a budget period, the bound on a client's epsilon over all periods, in all jobs up to this one."""
 
 
 class BudgetReport(Message, frozen=True):

@@ -17,6 +17,7 @@ from fedlap.protocol.errors import FedlapError, InvalidInputError, Unauthenticat
 from fedlap.protocol.ledger_messages import COVERAGE_PATH, Coverage, CoverageRequest
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, ReplicaReport
+from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
 from fedlap.runtime.leader_finder import LeaderFinder
@@ -171,9 +172,9 @@ class KeyHolderClient:
         return (await self._call(api.KEY_LIST_PATH, request, api.KeyList)).keys
 
     async def get_costs(
-        self, account: str | None, client_ids: Iterable[str] | None = None
+        self, account: str | None, client_ids: Iterable[str] | None = None, periods: Periods = ()
     ) -> api.RecordedCosts:
-        request = api.CostRequest(account, None if client_ids is None else frozenset(client_ids))
+        request = api.CostRequest(account, None if client_ids is None else frozenset(client_ids), periods)
         return await self._call(api.COSTS_PATH, request, api.RecordedCosts)
 
     async def check_coverage(self, request: CoverageRequest) -> Coverage:

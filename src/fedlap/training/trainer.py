@@ -16,6 +16,7 @@ from fedlap.client.revision import Revision
 from fedlap.client.trainer import BlockBits, CallCancelledError, ModelLoadError, RoundResult, StepTimes
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.periods import Periods
 from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_round_tokens, count_step_tokens
 from fedlap.training.backend import BlockReader, ModelBackend, Values
 from fedlap.training.backend_choice import BackendOptions, open_backend
@@ -74,6 +75,9 @@ class ChatTrainer:
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
         self._encoder: ClientEncoder | None = None
+
+    def select_periods(self, periods: Periods) -> None:
+        self._chat_file.select_periods(periods)
 
     def load_model(self, job: JobDescriptor, asset_directory: Path, read_block: BlockReader) -> int:
         self._job = job
@@ -143,8 +147,10 @@ class ChatTrainer:
         """Return the number of usable examples in the chat file as it is now. Not during a round.
 
         Under a guarantee it counts the chats with a reply, even if they are held out or the template drops
-        them: both depend on their text, and the operator sees a count of 0.
+        them: both depend on their text, and the operator sees a count of 0. With periods it is always 1.
         """
+        if self._job.spec.periods:
+            return 1
         if self._job.guarantee is None:
             return self.dataset.count_examples()
         self._chat_file.refresh_index()

@@ -195,7 +195,9 @@ class CheckInService:
             self.fleet_sample.record_report(report, None, 0, time.monotonic())
         else:
             version, guarantee = replies.job.latest_version, replies.descriptor.guarantee
-            self.fleet_sample.record_report(report, replies.job_id, version, time.monotonic(), guarantee)
+            self.fleet_sample.record_report(
+                report, replies.job_id, version, time.monotonic(), guarantee, replies.descriptor.spec.periods
+            )
         return report
 
     def _create_reply(self, client_id: str, request: CheckIn) -> CheckInReply:

@@ -11,7 +11,7 @@ from fedlap.client.compute.tensor_check import ModelCheck, compute_checksums, co
 from fedlap.client.interfaces import LossPair
 from fedlap.client.revision import Revision
 from fedlap.client.store.disk_store import DiskStore
-from fedlap.client.trainer import BlockBits, Trainer
+from fedlap.client.trainer import BlockBits, ModelLoadError, Trainer
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.stripes import get_block_values
 from fedlap.model.value_sources import ArrayValues, MergedValues, ValueSource
@@ -52,6 +52,10 @@ class TrainerBlocks:
         self._job, self._verified_fingerprints = job, {}
         self._provisional_blocks, self._unrestored_blocks = set(), set()
         self._revisions = [self.open_revision(block, digest) for block, digest in enumerate(block_digests)]
+        if hasattr(self._trainer, "select_periods"):
+            self._trainer.select_periods(job.spec.periods)
+        elif job.spec.periods:
+            raise ModelLoadError("the job names periods, and the client's trainer has no select_periods")
         example_count = self._trainer.load_model(
             job,
             self._store.link_assets(job.layout.client_assets),

@@ -12,6 +12,7 @@ from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.periods import BudgetScope
 from fedlap.protocol.privacy import FULL_NORM_FACTOR, BudgetReport, Enrolment
 from fedlap.security.tokens import read_unverified_claims
 
@@ -49,23 +50,23 @@ class PrivacyAccount:
         self._remaining_cost = math.inf
         self._max_total_cost = compute_max_cost(enrolment.total_epsilon) if enrolment else math.inf
         self._limit_name = ""
+        self._scope = BudgetScope(job.spec.periods, enrolment.budget_start if enrolment else None)
         self._refused_rounds: set[int] = set()
         if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
             return
-        self._charges = replace(ledger.jobs.get(digest, JobCharges(guarantee.account)), cluster_id=cluster_id)
-        other_jobs = [
-            item
-            for key, item in ledger.jobs.items()
-            if key != digest and len({item.cluster_id, cluster_id} - {""}) <= 1
-        ]
-        earlier_cost = sum(item.cost for item in other_jobs if item.account == guarantee.account)
-        account_cost = earlier_cost + self._charges.cost
+        charges = ledger.jobs.get(digest, JobCharges(guarantee.account, periods=job.spec.periods))
+        self._charges = replace(charges, cluster_id=cluster_id)
+        account_cost = self._scope.sum_costs(
+            (item.periods, item.cost)
+            for item in (ledger.jobs | {digest: self._charges}).values()
+            if item.account == guarantee.account and len({item.cluster_id, cluster_id} - {""}) <= 1
+        )
         self._remaining_cost, self._limit_name = min(
             (
                 compute_max_cost(guarantee.epsilon, guarantee.delta) - account_cost,
                 "the job's privacy_epsilon",
             ),
-            (self._max_total_cost - ledger.spent_cost, "the policy's max_total_epsilon"),
+            (self._max_total_cost - self._sum_total_cost(), "the policy's max_total_epsilon"),
         )
         if ledger.spent_cost >= UNKNOWN_COST:
             self._remaining_cost, self._limit_name = 0.0, "a budget whose record.json was unreadable"
@@ -109,10 +110,15 @@ class PrivacyAccount:
         # The planner takes a charged round for one that the client can deliver.
         if self._refused_rounds:
             return BudgetReport(0.0)
-        total_cost = max(self._max_total_cost - self.ledger.spent_cost, 0.0)
+        total_cost = max(self._max_total_cost - self._sum_total_cost(), 0.0)
         return replace(
             allowance.create_report(), remaining_total_cost=total_cost if total_cost < math.inf else None
         )
+
+    def _sum_total_cost(self) -> float:
+        costs = [(item.periods, item.cost) for item in self.ledger.jobs.values() if item.periods]
+        other_cost = max(self.ledger.spent_cost - sum(cost for _, cost in costs), 0.0)
+        return self._scope.sum_costs([*costs, ((), other_cost)])
 
     def _get_allowance(self) -> Allowance | None:
         if self._charges is None:

@@ -113,7 +113,9 @@ class OperatorApi:
         if request.method == "POST":
             query = await read_message(request, api.PolicyQuery, _MAX_QUERY_SIZE_BYTES)
         leader = self._require_leader()
-        return create_response(await fetch_policy(leader, query.account, query.origin, query.eligibility))
+        return create_response(
+            await fetch_policy(leader, query.account, query.origin, query.eligibility, query.periods)
+        )
 
     async def _count_eligible_clients(self, request: web.Request) -> web.Response:
         query = await read_message(request, api.EligibilityQuery, _MAX_QUERY_SIZE_BYTES)

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.accounting import compute_max_cost
 from fedlap.aggregation.available_budget import (
     JobUsage,
     can_finish_job,
@@ -22,6 +23,7 @@ from fedlap.protocol.eligibility import Condition
 from fedlap.protocol.fleet_messages import EligibleClients
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
+from fedlap.protocol.periods import BudgetScope, Periods
 
 
 async def fetch_eligible_clients(
@@ -38,6 +40,7 @@ async def fetch_policy(
     account: str | None,
     origin_id: str | None,
     eligibility: Mapping[str, Condition] | None = None,
+    periods: Periods = (),
     resumed_id: str | None = None,
 ) -> PolicyReply:
     """Return the key holders' reply with the costs and the clients that limit a new job in `account`.
@@ -53,6 +56,7 @@ async def fetch_policy(
         job
         for job in state.jobs
         if not job.has_ended
+        and BudgetScope(periods, reply.policy.budget_start).sum_costs([(job.spec.periods, 1)])
         and resumed_id not in job.awaited_job_ids
         and (job.job_id == origin_id or not leader.needs_operator(job))
     )
@@ -74,12 +78,13 @@ async def fetch_policy(
 
     async def predict_account_costs(account: str | None) -> RecordedCosts:
         nonlocal recorded
-        recorded, total_epsilon = await key_holders.get_costs(account, client_ids), reply.policy.total_epsilon
+        recorded = await key_holders.get_costs(account, client_ids, periods)
+        total_epsilon = reply.policy.total_epsilon
         if client_ids is not None:
             recorded = replace(
                 recorded, quantiles=scale_ranks(recorded.quantiles, scale * sample.present.weight)
             )
-        reported = summarise_reports(sample, account, total_epsilon, client_ids)
+        reported = summarise_reports(sample, account, total_epsilon, client_ids, periods)
         paid = [recorded.quantiles, *(scale_ranks(item, scale) for item in reported)]
         quantiles = await asyncio.to_thread(predict_costs, paid, usages, account, total_epsilon)
         return replace(recorded, quantiles=quantiles)
@@ -88,6 +93,11 @@ async def fetch_policy(
         costs = replace(costs, account_costs=await predict_account_costs(account))
     if reply.policy.total_epsilon < math.inf:
         costs = replace(costs, total_costs=(await predict_account_costs(None)).quantiles)
+        max_cost = compute_max_cost(reply.policy.total_epsilon)
+        is_new = bool(periods) and max(periods) not in recorded.periods
+        # The measured cost covers budgets that an earlier policy made larger.
+        bounds = recorded.budget_count * max_cost, recorded.max_cumulative_cost + is_new * max_cost
+        costs = replace(costs, periods=recorded.periods, max_cumulative_cost=max(bounds))
     if origin_id is not None:
         digests = await find_ledger_entries(origin_id, state, leader.blobs, key_holders)
         costs = replace(costs, origin_entry_digests=digests)
@@ -111,7 +121,9 @@ async def explain_lost_budget(leader: Leader, job_id: str) -> str | None:
         if (guarantee := descriptor.guarantee) is None:
             return None
         # The ledger already has the open rounds.
-        reply = await fetch_policy(leader, guarantee.account, None, job.spec.eligibility, job_id)
+        reply = await fetch_policy(
+            leader, guarantee.account, None, job.spec.eligibility, job.spec.periods, job_id
+        )
         if not can_finish_job(descriptor, job.spec.rounds - job.latest_version - len(job.cohorts), reply):
             return (
                 f"cannot resume job {job_id}: later jobs, such as {later_ids[-1]}, have spent or reserved "

@@ -164,7 +164,11 @@ class Submission:
         account = origin.guarantee.account if origin and origin.guarantee else account
         if self._leader.key_holders.is_configured:
             policy = await fetch_policy(
-                self._leader, account, origin.job_id if origin else None, descriptor.spec.eligibility
+                self._leader,
+                account,
+                origin.job_id if origin else None,
+                descriptor.spec.eligibility,
+                descriptor.spec.periods,
             )
         entry_digests = policy.costs.origin_entry_digests if policy else None
         job = await asyncio.to_thread(plan_job, descriptor, policy, origin)

@@ -168,7 +168,14 @@ class Invitations:
             if self._fleet.is_revoked(client_id, report.token_id):
                 continue
             client = self.clients.get(client_id)
-            self._fleet.record_report(report, self._job.job_id, self.latest_version, now, self._job.guarantee)
+            self._fleet.record_report(
+                report,
+                self._job.job_id,
+                self.latest_version,
+                now,
+                self._job.guarantee,
+                self._job.spec.periods,
+            )
             self._exhausted.record_client(client_id, not self._can_pay(check_in))
             self._refused.record_client(client_id, check_in.is_credential_refused)
             if not check_in.is_available or check_in.task_end_seconds == 0:

@@ -1,0 +1,40 @@
+"""`fedlap budget`: the clients' privacy budgets."""
+
+from typing import Annotated
+
+import typer
+
+from fedlap.cli.options import DEFAULT_PROFILE_PATH, JsonOption, ProfileOption, run_operator_call
+
+app = typer.Typer(help="Show the clients' privacy budgets.", no_args_is_help=True)
+
+
+@app.command("show")
+def show_budgets(
+    periods: Annotated[
+        list[str] | None, typer.Argument(help="Such as 2027-03. Default: all that jobs have named.")
+    ] = None,
+    profile: ProfileOption = DEFAULT_PROFILE_PATH,
+    as_json: JsonOption = False,
+) -> None:
+    """Show what is left for new jobs, once those that run have ended."""
+    from fedlap.operations.budgets import get_budgets
+    from fedlap.protocol.encoding import encode_message
+
+    budgets = run_operator_call(profile, lambda client: get_budgets(client, periods or ()))
+    if as_json:
+        typer.echo(encode_message(budgets))
+        return
+    if budgets.total_epsilon is None:
+        typer.echo("The policy has no total limit: each job and its continuations have their own budget.")
+        return
+    unit = f" for the chats of each {budgets.budget_period}" if budgets.budget_period else ""
+    typer.echo(f"Each of {budgets.client_count:,} clients has epsilon {budgets.total_epsilon:g}{unit}.")
+    typer.echo(f"{'Chats':<10}  {'Charged clients':>15}  {'Left: median':>12}  {'least':>6}")
+    for item in budgets.remaining:
+        name, count = item.period or "all", item.charged_count
+        typer.echo(f"{name:<10}  {count:>15,}  {item.median_epsilon:>12.2f}  {item.min_epsilon:>6.2f}")
+    if budgets.cumulative_epsilon is not None:
+        typer.echo(
+            f"Over all jobs and periods, a client's epsilon is at most {budgets.cumulative_epsilon:.2f}."
+        )
