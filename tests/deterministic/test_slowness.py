@@ -78,7 +78,7 @@ def test_outage_during_the_first_commit_counts_once_in_the_plan(monkeypatch):
 
     def record_estimate(estimator, summaries):
         record_history(estimator, summaries)
-        estimates.append(estimator._commit_seconds)
+        estimates.append(estimator.commit_seconds)
 
     async def run_schedule(cluster):
         await cluster.start()

@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 from fedlap.aggregation.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
-from fedlap.coordinator.scheduling.forecast import MIN_FIT, USEFUL_FIT, Forecast, RoundSpan
+from fedlap.coordinator.scheduling.forecast import USEFUL_FIT, Forecast, RoundSpan
 from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_min_cohort_size, plan_round
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
@@ -317,7 +317,7 @@ class Scheduler:
         """Give the oldest open round other clients, and the next one too, which has lost the same ones."""
         oldest, max_size = self.open_rounds[0], self.descriptor.max_cohort_size
         span = RoundSpan(now, now + oldest.plan.window_seconds, oldest.plan) if oldest.plan else None
-        ready_ids = self._list_candidate_ids(oldest, span, (), MIN_FIT)
+        ready_ids = self._list_candidate_ids(oldest, span, (), min_fit=0.0)
         # Only replacements give a round more than max_size clients in total, so it gets as few as it needs.
         replacement_count = oldest.count_missing_members(now) - (max_size - len(oldest.client_ids))
         replaceable_ids = oldest.list_replaceable_ids(now)[: max(replacement_count, 0)]
@@ -346,10 +346,10 @@ class Scheduler:
         candidates = [
             client
             for client in self.invitations.readiness.ready
-            if fits.get(client.client_id, 0.0) >= min_fit
+            if fits.get(client.client_id, -1.0) >= min_fit
             and can_afford(self.descriptor, client.report, [item.number])
         ]
-        candidates.sort(key=lambda client: (client.failure_count, -fits[client.client_id]))
+        candidates.sort(key=lambda client: (client.failure_count, -fits[client.client_id], -client.task_end))
         return [client.client_id for client in candidates]
 
     def _create_round(self, job: JobRecord, number: int, now: float) -> RoundMachine:
