@@ -35,6 +35,7 @@ class Client:
         self._service, self._clock, self._random = service, service.clock, service.random
         self._fleet = service.scenario.fleet
         self._can_load = can_load
+        self._trained_rounds: set[int] = set()
         self._session = self._version = self._last_round = self.contributed_rounds = 0
         self._usable_at = self._base_usable_at = self._uplink_free_at = self._unfinished_seconds = 0.0
         self._is_loaded = self._is_training = self.is_stopped = self._knows_job = self.is_invited = False
@@ -139,7 +140,7 @@ class Client:
             self._unfinished_seconds = max(self._usable_at - now, 0.0)
         if self._is_training:
             self._service.figures.trained_steps += int((now - self._started_at) / self._step_seconds)
-            self._last_round -= 1
+            self._trained_rounds -= {self._last_round}
         self._session += 1
         self.is_invited = self._is_training = False
         self._service.connected.pop(self.client_id, None)
@@ -161,7 +162,7 @@ class Client:
         if session != self._session or self._is_training or not self._is_loaded:
             return
         for number, terms in service.rounds.items():
-            if number <= self._last_round or self.client_id not in terms.client_ids:
+            if number in self._trained_rounds or self.client_id not in terms.client_ids:
                 continue
             if not pacer.can_fit_step(terms.block, self._get_deadline(terms) - now):
                 continue
@@ -178,6 +179,7 @@ class Client:
             if service.descriptor.guarantee:
                 self._follow_schedule(number, terms.block)
             self._is_training, self._last_round = True, number
+            self._trained_rounds = {number, *self._trained_rounds.intersection(service.rounds)}
             pacer.record_round_start(now)
             if self._random.random() < self._fleet.dropout_fraction:
                 absence_seconds = self._random.uniform(1, 5) * self._fleet.train_seconds

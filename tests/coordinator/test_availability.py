@@ -1,0 +1,73 @@
+"""Task limits, slow processors and scarce fleets."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.protocol.device_messages import CheckIn
+from fedlap.simulation.fleet_model.service import Assumptions, Service
+from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
+from tests.coordinator.scheduled_fleet import TRAIN_SECONDS, ScheduledFleet
+
+
+def run_fleet(seed=1, faults=(), **fields):
+    random.seed(1)
+    fleet = FleetTable(**{"clients_per_round": 60, "train_seconds": 12.0, "compute_sigma": 0.25} | fields)
+    model = ModelTable(block_count=12, block_parameters=1_000_000)
+    service = Service(Scenario(rounds=30, seed=seed, model=model, fleet=fleet, faults=faults), Assumptions())
+    return service.run_job().summarise_run(service)
+
+
+@pytest.mark.parametrize("task_limit_rounds", [2.5, 3.65])
+def test_short_tasks_cost_neither_time_nor_work(task_limit_rounds):
+    figures = run_fleet(population=1500, task_limit_rounds=task_limit_rounds, task_gap_rounds=7.5)
+    assert figures["effective_ratio"] < 1.10 and figures["counted_work"] > 0.95
+    assert figures["discarded_work"] < 0.03 and figures["client_seconds_per_update"] < 2.5 * 12.0
+
+
+def test_a_job_whose_tasks_are_shorter_than_a_round_finishes():
+    assert "rounds_committed" not in run_fleet(population=800, task_limit_rounds=0.9, task_gap_rounds=2)
+
+
+def test_slow_processors_train_a_fair_share_without_lengthening_the_period():
+    figures = run_fleet(population=300)
+    assert figures["slow_compute_share"] > 0.21 and figures["effective_ratio"] < 1.04
+
+
+def test_a_round_that_loses_its_cohort_gets_only_the_replacements_for_min_updates():
+    fault = Fault(10, target="clients", count=400, duration_seconds=0)
+    assert run_fleet(population=400, faults=(fault,))["max_selection_factor"] <= 1.3 + 1.3 / 2
+
+
+@pytest.mark.parametrize(("task_end_seconds", "is_replaced"), [(2.2 * TRAIN_SECONDS, True), (1000, False)])
+def test_members_are_replaced_before_their_tasks_end(task_end_seconds, is_replaced):
+    fleet = ScheduledFleet(15, tenure_rounds=10_000)
+    fleet.advance_time(0)
+    member_ids, new_ids = fleet.cohorts[-1], [f"new-{index}" for index in range(20)]
+    fleet.send_reports(
+        {key: replace(fleet.create_check_in(key), task_end_seconds=task_end_seconds) for key in member_ids}
+    )
+    fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    assert not fleet.send_reports({"ending": CheckIn(task_end_seconds=TRAIN_SECONDS / 2)})
+    assert bool(fleet.check_in_clients(new_ids)) == is_replaced
+    (cohort,) = fleet.scheduler.plan_next_cohort(fleet.now).cohorts
+    assert member_ids.isdisjoint(cohort.client_ids) == is_replaced
+
+
+def test_the_demand_for_check_ins_grows_with_the_missing_clients():
+    fleet = ScheduledFleet(15)
+    fleet.advance_time(0)
+    invitations = fleet.scheduler.invitations
+    usual_rate = invitations.idle_check_ins_per_second
+    fleet.send_reports(dict.fromkeys(fleet.contributions, CheckIn("job", is_available=False)))
+    fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    assert usual_rate < 5 / TRAIN_SECONDS < 20 / TRAIN_SECONDS < invitations.idle_check_ins_per_second
+
+
+@pytest.mark.parametrize(("population", "expected_code"), [(7, "small_cohort"), (10, "training")])
+def test_status_names_a_fleet_that_is_smaller_than_a_cohort(population, expected_code):
+    fleet = ScheduledFleet(population)
+    fleet.advance_time(0)
+    fleet.scheduler.decide_action(fleet.now)
+    assert fleet.scheduler.reason.code == expected_code
