@@ -39,6 +39,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [A budget per client, and how the planner spends it](privacy-budget.md) |
 |  | [A norm per update](update-norms.md) |
 |  | [The key holders' records, and where their time goes](key-holder-records.md) |
+|  | [Budgets per period](budget-periods.md)
 |  | [The cost ledger: a set of releases, on disk](cost-ledger.md) |
 |  | [A key lives for 30 days without a renewal](key-lifetime.md) |
 |  | [A sample of the fleet replaces the census](fleet-sample.md) |
