@@ -38,7 +38,10 @@ A ratio below 1 means that more clients train at once. Charging replacements to 
 40 rounds of `short_tasks`, in one run: ratio 0.958, `counted_work` 0.996, `discarded_work` 0.048, 9.1 client-seconds per update, slow links 0.24, slow processors 0.19.
 
 Whole scenarios ran only on an overloaded machine, three at once, with a median commit of 1.0 to 1.2 s instead of about 0.2 s, and without the old scheduler beside them:
-`realistic` 1.62, `hard_fleet` 1.56 and `faults` 1.20, with slow processors at 0.20 in the first two. `short_tasks` had reached round 93 after 975 s. These runs neither show nor exclude a regression.
+`realistic` 1.62, `hard_fleet` 1.56 and `faults` 1.20, with slow processors at 0.20 in the first two. These runs neither show nor exclude a regression.
+
+**Open:** in the whole `short_tasks`, rounds 67 to 97 took 5.6 s with about 103 updates, although commits had recovered. The cause is unknown. The machine was still overloaded,
+but a catch-up also grows with the job and takes more of each task. Steps that a task's end cuts also enter the estimator's unmeasured delay.
 
 ## A scarce fleet
 
@@ -48,10 +51,11 @@ A private round divides its sum by `clients_per_round` and has fixed noise. By t
 | The job waits below | Gain per period | Gain per budget |
 |---|---|---|
 | A quarter of a cohort | 0.51 | 0.68 |
-| **Half** | 0.48 | 0.73 |
-| Three quarters | 0.44 | 0.75 |
+| **Half** | 0.45 | 0.73 |
+| Three quarters | 0.39 | 0.76 |
 
-The product is highest at half, which is the default `min_updates`. So no second threshold exists: the job shrinks down to it with the reason `small_cohort`, and waits below it.
+Waiting above half of a cohort, the default `min_updates`, loses 13% per period to gain 4% per budget. A quarter gains 13% per period and loses 7% per budget, and a run on an earlier
+model had the two equal. That does not justify a second threshold: the job shrinks down to `min_updates` with the reason `small_cohort`, and waits below it.
 
 ## Replacements
 
