@@ -10,10 +10,10 @@ from fedlap.codec import precompiled
 PROGRAM = """
 import pathlib, sys
 import pytest
-from fedlap.codec import kernels, precompiled, warm_up
+from fedlap.codec import jit, precompiled, warm_up
 precompiled.DIRECTORY = pathlib.Path(sys.argv[1])
 warm_up.compile_kernels()
-assert not any(kernel.stats.cache_misses for kernel in kernels.KERNELS)
+assert not any(kernel.stats.cache_misses for kernel in jit.KERNELS)
 sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", "tests/codec/test_vectors.py"]))
 """
 

@@ -7,11 +7,13 @@ from typing import Any
 import numpy as np
 
 from fedlap.codec.floats import widen_bfloat16
+from fedlap.codec.groups import GROUP_PARAMETERS
 from fedlap.codec.kernels import (
     Bytes,
     Floats,
     Integers,
     Sliceable,
+    add_levels,
     compile_inline,
     compile_kernel,
     get_address,
@@ -19,7 +21,6 @@ from fedlap.codec.kernels import (
     view_read_only,
 )
 from fedlap.codec.quantiser import SCALE_SIZE_BYTES, count_groups, read_level
-from fedlap.codec.simd import GROUP_PARAMETERS, add_levels
 from fedlap.codec.update import (
     HEADER_SIZE_BYTES,
     UPDATE_CHUNK_PARAMETERS,

@@ -7,7 +7,6 @@ See docs/patch-coding.md and journal/grid-coder.md.
 from typing import Any
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 
 from fedlap.codec.ans_decoder import decode_stream, is_last_position, read_bits
 from fedlap.codec.ans_encoder import (
@@ -19,7 +18,14 @@ from fedlap.codec.ans_encoder import (
     pack_field,
 )
 from fedlap.codec.ans_tables import MASK_SYMBOL_COUNT, MAX_CONTEXTS, STATE_BITS, SYMBOL_COUNT
-from fedlap.codec.kernels import Bits, Bytes, compile_inline, compile_kernel, get_address
+from fedlap.codec.kernels import (
+    Bits,
+    Bytes,
+    compile_inline,
+    compile_kernel,
+    count_trailing_zeros,
+    get_address,
+)
 
 _MASK_BITS = 4
 _MASKS_PER_WORD = 16
@@ -98,7 +104,7 @@ def _list_changed_values(masks: Bits) -> Any:
         for lane in range(min(_MASKS_PER_WORD, masks.size - first)):
             word |= np.int64(masks[np.uint64(first + lane)]) << (_MASK_BITS * lane)
         while word:
-            indices[np.uint64(change_count)] = _MASK_BITS * first + trailing_zeros(word)  # type: ignore[call-arg]
+            indices[np.uint64(change_count)] = _MASK_BITS * first + count_trailing_zeros(word)
             change_count += 1
             word &= word - 1
     return indices[:change_count]

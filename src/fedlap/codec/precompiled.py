@@ -10,6 +10,7 @@ import json
 import os
 import pickle
 import platform
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,9 @@ import llvmlite
 import numba
 from numba.core.codegen import get_host_cpu_features
 
-DIRECTORY = Path(__file__).with_name("bundles")
+from fedlap.codec.kernel_library import DIRECTORY as DIRECTORY
+from fedlap.codec.library_builder import COMPILER_COMMAND
+
 _FEATURES_NAME = "features.json"
 # For a package or image that runs on another processor than it was built on. x86-64-v3 dates from 2013.
 _PORTABLE_TARGETS = {
@@ -90,6 +93,8 @@ def build_bundles(directory: Path) -> None:
         with tempfile.TemporaryDirectory() as cache_directory:
             environment = os.environ | variables | {"NUMBA_CACHE_DIR": cache_directory}
             command = [sys.executable, "-m", "fedlap.codec.warm_up", str(directory)]
+            if variables is targets[-1] and shutil.which(COMPILER_COMMAND[0]):
+                command.append("--library")
             subprocess.run(command, env=environment, check=True)
 
     targets: list[dict[str, str]] = [{}]

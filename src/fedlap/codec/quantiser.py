@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from fedlap.codec.floats import widen_bfloat16
+from fedlap.codec.groups import GROUP_PARAMETERS
 from fedlap.codec.kernels import (
     Bytes,
     Floats,
@@ -13,8 +14,8 @@ from fedlap.codec.kernels import (
     get_address,
     load_uint8,
     load_uint16,
+    sum_level_squares,
 )
-from fedlap.codec.simd import GROUP_PARAMETERS, sum_level_squares
 
 SCALE_SIZE_BYTES = 2
 

@@ -10,9 +10,8 @@ from typing import Any
 from llvmlite import ir
 from numba.core import cgutils, types
 
-from fedlap.codec.kernels import define_intrinsic
-
-GROUP_PARAMETERS = 128
+from fedlap.codec.groups import GROUP_PARAMETERS
+from fedlap.codec.jit import define_intrinsic
 
 _INT8, _INT16, _INT32, _INT64 = (ir.IntType(width) for width in (8, 16, 32, 64))
 _SUM_LANES = 16

@@ -8,18 +8,23 @@ each group's values in two's complement from a word boundary, then one word of p
 from typing import Any
 
 import numpy as np
-from numba.cpython.unsafe import numbers
 from numpy.typing import NDArray
 
-from fedlap.codec.kernels import Buffer, Integers, compile_inline, compile_kernel, view_read_only
-from fedlap.codec.simd import GROUP_PARAMETERS
+from fedlap.codec.groups import GROUP_PARAMETERS
+from fedlap.codec.kernels import (
+    Buffer,
+    Integers,
+    compile_inline,
+    compile_kernel,
+    count_leading_zeros,
+    count_trailing_zeros,
+    view_read_only,
+)
 from fedlap.protocol.errors import InvalidInputError
 
 _Words = NDArray[np.uint64]
 _WORD_SIZE_BYTES = 8
 _GROUPS_PER_WORD = 4
-_count_leading_zeros: Any = numbers.leading_zeros
-_count_trailing_zeros: Any = numbers.trailing_zeros
 
 
 def _count_descriptor_words(value_count: int) -> int:
@@ -38,8 +43,8 @@ def _measure_group(values: Integers) -> Any:
         value = values[np.uint64(index)]
         set_bits |= value
         magnitude_bits |= value ^ (value >> 63)
-    shift = _count_trailing_zeros(set_bits) if set_bits else 0
-    return np.uint64(shift), np.uint64(65 - _count_leading_zeros(magnitude_bits >> shift))
+    shift = count_trailing_zeros(set_bits) if set_bits else 0
+    return np.uint64(shift), np.uint64(65 - count_leading_zeros(magnitude_bits >> shift))
 
 
 @compile_kernel

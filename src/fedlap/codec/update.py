@@ -10,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.codec.floats import round_to_bits
+from fedlap.codec.groups import GROUP_PARAMETERS
 from fedlap.codec.kernels import Buffer, Bytes, Floats, compile_kernel, view_bytes, view_read_only
 from fedlap.codec.quantiser import SCALE_SIZE_BYTES, measure_chunk, quantise_chunk
-from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 

@@ -9,12 +9,11 @@ from fedlap.codec.floats import add_scaled_delta, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.ggml import KERNEL_TYPES, dequantise_to_bfloat16
 from fedlap.codec.grid import Segment
-from fedlap.codec.kernels import KERNELS, view_bytes, view_read_only
+from fedlap.codec.groups import GROUP_PARAMETERS
+from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.patch import apply_patch, encode_patch
-from fedlap.codec.precompiled import write_bundle
 from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
 from fedlap.codec.sampling import add_candidate_samples, add_samples, combine_draws, locate_samples
-from fedlap.codec.simd import GROUP_PARAMETERS
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
 
@@ -49,4 +48,8 @@ def compile_kernels() -> None:
 if __name__ == "__main__":
     compile_kernels()
     if len(sys.argv) > 1:
-        write_bundle(KERNELS, Path(sys.argv[1]))
+        from fedlap.codec import jit, library_builder, precompiled
+
+        precompiled.write_bundle(jit.KERNELS, Path(sys.argv[1]))
+        if "--library" in sys.argv:
+            library_builder.write_library(jit.KERNELS, Path(sys.argv[1]))
