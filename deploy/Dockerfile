@@ -6,7 +6,7 @@ RUN apt-get update \
     && apt-get install --yes --no-install-recommends curl \
     && rm -rf /var/lib/apt/lists/*
 
-RUN --mount=type=bind,target=/source pip install --no-cache-dir /source
+RUN --mount=type=bind,target=/source pip install --no-cache-dir "/source[server]"
 
 # The installation has compiled the kernels. A processor for which they are too new caches its own here.
 ENV NUMBA_CACHE_DIR=/tmp/numba

@@ -70,7 +70,9 @@ def test_requirement_excludes_untested_minor_releases_of_numba():
     """Its private interfaces may change with any of them."""
     project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
     (specifier,) = (
-        item.specifier for item in map(Requirement, project["dependencies"]) if item.name == "numba"
+        item.specifier
+        for item in map(Requirement, project["optional-dependencies"]["server"])
+        if item.name == "numba"
     )
     if Version(numba.__version__) == min(Version(item.version) for item in specifier):
         pytest.skip("scripts/test-lowest-versions has installed the lower bound")

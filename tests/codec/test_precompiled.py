@@ -6,20 +6,21 @@ import subprocess
 import sys
 
 from fedlap.codec import precompiled
+from tests.support.small_client import build_bundles, create_small_client_command
 
 PROGRAM = """
 import pathlib, sys
 import pytest
-from fedlap.codec import jit, precompiled, warm_up
+from fedlap.codec import precompiled, warm_up
 precompiled.DIRECTORY = pathlib.Path(sys.argv[1])
 warm_up.compile_kernels()
-assert not any(kernel.stats.cache_misses for kernel in jit.KERNELS)
+assert not any(kernel.stats.cache_misses for kernel in precompiled.KERNELS)
 sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", "tests/codec/test_vectors.py"]))
 """
 
 
-def test_each_bundle_gives_the_golden_vectors_without_a_compilation(tmp_path, pytestconfig):
-    precompiled.build_bundles(tmp_path)
+def test_each_bundle_gives_the_golden_vectors_without_a_compilation(tmp_path, tmp_path_factory, pytestconfig):
+    shutil.copytree(build_bundles(tmp_path_factory), tmp_path, dirs_exist_ok=True)
     paths = list(tmp_path.glob("*.zip"))
     assert paths
     for path in paths:
@@ -28,6 +29,14 @@ def test_each_bundle_gives_the_golden_vectors_without_a_compilation(tmp_path, py
         environment = os.environ | {"NUMBA_CACHE_DIR": str(directory)}
         command = [sys.executable, "-c", PROGRAM, directory]
         subprocess.run(command, env=environment, cwd=pytestconfig.rootpath, check=True)
+
+
+def test_library_passes_the_codec_tests_without_numba(tmp_path_factory, pytestconfig):
+    command = create_small_client_command(
+        tmp_path_factory, "import pytest; sys.exit(pytest.main(sys.argv[1:]))"
+    )
+    paths = [f"tests/codec/test_{name}.py" for name in ("vectors", "floats", "patch")]
+    subprocess.run([*command, "-q", "-p", "no:cacheprovider", *paths], cwd=pytestconfig.rootpath, check=True)
 
 
 def test_a_bundle_needs_the_same_numba_and_all_of_its_processor_features(tmp_path, monkeypatch):

@@ -15,9 +15,6 @@ from numba.extending import intrinsic
 
 from fedlap.codec import precompiled
 
-KERNELS: list[Any] = []
-"""Every kernel of the imported modules."""
-
 logger = logging.getLogger(__name__)
 
 
@@ -57,7 +54,7 @@ def compile_kernel(function: Callable[..., Any]) -> Any:
     """Load or compile `function` on first use, cache it on disk, and release the GIL while it runs."""
     kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
     kernel._cache = _KernelCache(function)
-    KERNELS.append(kernel)
+    precompiled.KERNELS.append(kernel)
     return kernel
 
 

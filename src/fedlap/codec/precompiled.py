@@ -24,8 +24,10 @@ import numba
 from numba.core.codegen import get_host_cpu_features
 
 from fedlap.codec.kernel_library import DIRECTORY as DIRECTORY
-from fedlap.codec.library_builder import COMPILER_COMMAND
+from fedlap.codec.library_builder import COMPILER_COMMAND, write_library
 
+KERNELS: list[Any] = []
+"""Every kernel of the imported modules."""
 _FEATURES_NAME = "features.json"
 # For a package or image that runs on another processor than it was built on. x86-64-v3 dates from 2013.
 _PORTABLE_TARGETS = {
@@ -84,6 +86,12 @@ def write_bundle(kernels: list[Any], directory: Path) -> None:
         for kernel in kernels:
             for argument_types, result in kernel.overloads.items():
                 bundle.writestr(_get_entry_name(kernel.py_func, argument_types), dumps(result._reduce()))
+
+
+def store_kernels(directory: Path, has_library: bool) -> None:
+    write_bundle(KERNELS, directory)
+    if has_library:
+        write_library(KERNELS, directory)
 
 
 def build_bundles(directory: Path) -> None:

@@ -48,8 +48,6 @@ def compile_kernels() -> None:
 if __name__ == "__main__":
     compile_kernels()
     if len(sys.argv) > 1:
-        from fedlap.codec import jit, library_builder, precompiled
+        from fedlap.codec.precompiled import store_kernels
 
-        precompiled.write_bundle(jit.KERNELS, Path(sys.argv[1]))
-        if "--library" in sys.argv:
-            library_builder.write_library(jit.KERNELS, Path(sys.argv[1]))
+        store_kernels(Path(sys.argv[1]), has_library="--library" in sys.argv)
