@@ -84,6 +84,11 @@ def test_a_large_cohort_is_modelled_at_a_smaller_scale():
     assert fleet.fleet_scale == 10 and all(1800 < 10 * len(updates) <= 2600 for updates in fleet.rounds)
 
 
+def test_a_round_of_one_step_has_no_second_one():
+    _, fleet = simulate_fleet(local_steps=1, batch_size=20)
+    assert {update.step_count for updates in fleet.rounds for update in updates} == {1}
+
+
 def test_a_fleet_that_cannot_finish_the_job_is_reported():
     with pytest.raises(InvalidInputError, match=r"stalls after 0 of 12 rounds.*min_updates"):
         simulate_fleet(online_rounds=1, offline_rounds=1000)

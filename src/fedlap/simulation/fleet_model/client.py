@@ -185,8 +185,9 @@ class Client:
                 absence_seconds = self._random.uniform(1, 5) * self._fleet.train_seconds
                 stop_time = now + self._random.random() * train_seconds
                 self._clock.call_at(stop_time, self.stop_process, absence_seconds, session)
-            first_step_time = self._started_at + 2 * self._step_seconds
-            self._clock.call_at(first_step_time, self._continue_round, session, number, terms, 2)
+            step_count = min(2, service.job.spec.local_steps)
+            first_step_time = self._started_at + step_count * self._step_seconds
+            self._clock.call_at(first_step_time, self._continue_round, session, number, terms, step_count)
             return
 
     def _follow_schedule(self, number: int, block: int) -> None:

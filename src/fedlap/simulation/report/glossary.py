@@ -37,7 +37,7 @@ FIGURES = {
     "privacy_epsilon": "The job's guarantee for each client, at a delta of at most 1e-6.",
     "secure_aggregation": "Whether every counted update was masked.",
     "aggregation_error": "RMS error of the committed mean, without noise / the RMS of one update.",
-    "rescaled_aggregation_error": "The same, without the scale that clipping and the fixed divisor give.",
+    "rescaled_aggregation_error": "The same, without the smaller scale of stripes that slow clients omit.",
     "mean_upload_bits": "Bits per parameter of an update.",
     "mean_patch_bits": "Bits per parameter of a patch.",
     "upload_bytes_per_update": "All bytes that clients sent / counted updates.",
