@@ -89,6 +89,11 @@ def test_a_round_of_one_step_has_no_second_one():
     assert {update.step_count for updates in fleet.rounds for update in updates} == {1}
 
 
+def test_the_whole_fleet_counts_as_enrolled_for_the_default_delta():
+    [run] = list_runs(SPEC, {"privacy_epsilon": 2, "fleet_size": 10**6}, {})
+    assert plan_rehearsal(run.spec, MaskedJob().descriptor.layout).guarantee.delta == pytest.approx(1e-7)
+
+
 def test_a_fleet_that_cannot_finish_the_job_is_reported():
     with pytest.raises(InvalidInputError, match=r"stalls after 0 of 12 rounds.*min_updates"):
         simulate_fleet(online_rounds=1, offline_rounds=1000)

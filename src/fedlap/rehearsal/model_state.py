@@ -50,7 +50,7 @@ def plan_rehearsal(spec: JobSpec, layout: ModelLayout, block_parameters: int | N
     if block_parameters is not None:
         blocks = tuple(replace(block, parameter_count=block_parameters) for block in layout.blocks)
         layout = replace(layout, blocks=blocks)
-    reply = choose_default_policy(spec)
+    reply = replace(choose_default_policy(spec), enrolled_count=spec.fleet_size or 0)
     if spec.privacy_epsilon is not None:
         reply = replace(reply, policy=replace(reply.policy, max_epsilon="inf"))
     return plan_job(create_descriptor(UNSUBMITTED_JOB_ID, spec, layout), reply)
