@@ -1,10 +1,12 @@
 """Step time and peak resident memory of the shipped trainer.
 
-    python benchmarks/training_step.py create llama-3b                 # 6.4 GB of random weights
-    python benchmarks/training_step.py import llama-3b store           # or a hub name or GGUF file
+    python benchmarks/training_step.py create llama-3b --gguf llama-3b.gguf  # 6.4 + 1.8 GB of random weights
+    python benchmarks/training_step.py import llama-3b.gguf store            # or a hub name or directory
     python benchmarks/training_step.py run store --blocks 0 14 27
+    python benchmarks/training_step.py compare store --json                  # or a model to import
 
-`run` prints one line of JSON per block. It trains the stripes of a private job with 2,000 clients a round.
+Both train the stripes of a private job with 2,000 clients a round. `run` prints one line of JSON per block.
+`compare` times the engine, PyTorch and, if it is installed, PEFT. docs/engine.md explains its figures.
 """
 
 import argparse
@@ -12,32 +14,29 @@ import json
 import random
 import resource
 import statistics
+import sys
 import tempfile
 import time
 from pathlib import Path
 
 import msgspec
-import tokenizers
 import torch
 import transformers
 from safetensors.torch import save_file
+from step_comparison import compare_backends
+from step_worker import StoredJob
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
-from fedlap.client.revision import Revision
-from fedlap.codec.stripes import get_block_values
-from fedlap.model.gguf.values import open_block
 from fedlap.model.importer import import_checkpoint
-from fedlap.model.value_sources import FileValues, MergedValues
-from fedlap.protocol.job import JobSpec, create_descriptor
-from fedlap.protocol.operator_messages import ImportedModel
-from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.storage.blobs import BlobStore
+from fedlap.training.backend_choice import BackendOptions
 from fedlap.training.trainer import ChatTrainer
 
 CAPABILITIES = {
     "arm": {"architecture": "arm64"},
     "arm-bf16": {"architecture": "arm64", "bf16": True},
 }
+TOKENIZER_NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"
+TEMPLATE_TOKENS = 33
 WORDS = ("the", "of", "and", "to", "in", "is", "you", "that", "it", "he", "was", "for", "on", "are", "as")
 # The sizes of Llama 3.2 3B, Granite 3.1 3B-A800M, Mamba-2 2.7B, Mamba 2.8B and Gemma 2 2B.
 LAYOUTS = {
@@ -68,7 +67,7 @@ LAYOUTS = {
 
 
 def create_checkpoint(directory: Path, model_type: str) -> None:
-    """Save random weights, one shard per layer, with a tokenizer of the model's vocabulary size."""
+    """Save random weights, one shard per layer, with the tokenizer of SmolLM2."""
     config = transformers.AutoConfig.for_model(
         model_type, tie_word_embeddings=True, dtype="bfloat16", **LAYOUTS[model_type]
     )
@@ -88,22 +87,13 @@ def create_checkpoint(directory: Path, model_type: str) -> None:
         }
         save_file(tensors, directory / shard)
     (directory / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
-    words = ["<unk>", "<s>", "</s>", *WORDS]
-    words += [f"word{index}" for index in range(config.vocab_size - len(words))]
-    backend = tokenizers.Tokenizer(
-        tokenizers.models.WordLevel(dict(zip(words, range(len(words)), strict=True)), "<unk>")
-    )
-    backend.pre_tokenizer = tokenizers.pre_tokenizers.WhitespaceSplit()
-    tokenizer = transformers.PreTrainedTokenizerFast(
-        tokenizer_object=backend, bos_token="<s>", eos_token="</s>"
-    )
-    tokenizer.save_pretrained(directory)
+    transformers.AutoTokenizer.from_pretrained(TOKENIZER_NAME).save_pretrained(directory)
 
 
 def import_model(model: str, directory: Path) -> None:
     store = BlobStore(directory / "blobs", is_durable=False)
     imported = import_checkpoint(model, store.write_chunks)
-    for asset in imported.layout.assets:
+    for asset in imported.layout.stored_assets:
         (directory / asset.file_name).symlink_to(store.get_path(asset.digest).resolve())
     (directory / "imported.json").write_bytes(msgspec.json.encode(imported))
 
@@ -114,7 +104,9 @@ def write_chats(path: Path, token_count: int, chat_count: int) -> None:
     with path.open("w") as file:
         for index in range(chat_count):
             # Every length needs its own kernels.
-            reply = " ".join(generator.choices(WORDS, k=token_count - 5 - index % (token_count // 16)))
+            reply = " ".join(
+                generator.choices(WORDS, k=token_count - TEMPLATE_TOKENS - index % (token_count // 16))
+            )
             messages = [{"role": "user", "content": "the"}, {"role": "assistant", "content": reply}]
             print(json.dumps({"messages": messages}), file=file)
 
@@ -122,32 +114,10 @@ def write_chats(path: Path, token_count: int, chat_count: int) -> None:
 def run_steps(arguments: argparse.Namespace, chat_path: Path) -> None:
     if arguments.cpu:
         torch.cpu.get_capabilities = lambda: CAPABILITIES[arguments.cpu]
-    model = msgspec.json.decode((arguments.store / "imported.json").read_bytes(), type=ImportedModel)
-    spec = JobSpec(
-        rounds=300, clients_per_round=2000, max_length=arguments.tokens, batch_size=arguments.batch_size
-    )
-    job = create_descriptor("benchmark", spec, model.layout)
-    if not arguments.dense:
-        job = add_masking(job, PrivacyPolicy(), BLANK_KEY, enrolled_count=20_000)
-
-    def open_revision(block: int) -> Revision:
-        """Return the block as a client stores it after a round: a base, and a file of trained values."""
-        trained = get_block_values(job, block)
-        source, layout = FileValues(arguments.store / "blobs" / model.block_digests[block]), model.layout
-        if layout.base_file:
-            source = open_block(
-                arguments.store / layout.base_file.file_name, layout.base, layout.blocks[block]
-            )
-        base = Revision(None, trained.parameter_count, source)
-        if trained.is_whole_block:
-            return base
-        with (path := chat_path.with_name(f"values-{block}")).open("wb") as file:
-            for index, chunk in enumerate(base.iterate_chunks(2**20)):
-                file.write(trained.gather(chunk, index * 2**20))
-        return Revision(None, trained.parameter_count, MergedValues(base.source, trained, FileValues(path)))
-
-    trainer = ChatTrainer(chat_path)
-    trainer.load_model(job, arguments.store, open_revision)
+    settings = {"max_length": arguments.tokens, "batch_size": arguments.batch_size}
+    stored = StoredJob(arguments.store, chat_path.parent, arguments.dense, **settings)
+    trainer = ChatTrainer(chat_path, None, None, BackendOptions(arguments.backend, arguments.threads))
+    trainer.load_model(stored.job, arguments.store, stored.open_revision)
     for block in arguments.blocks:
         trainer.start_round(block, seed=0)
         seconds, cpu_seconds = [], []
@@ -167,12 +137,25 @@ def run_steps(arguments: argparse.Namespace, chat_path: Path) -> None:
         print(json.dumps(figures), flush=True)
 
 
+def print_comparison(arguments: argparse.Namespace, directory: Path) -> None:
+    if not ((store := Path(arguments.model)) / "imported.json").exists():
+        import_model(arguments.model, store := directory / "store")
+    print(
+        json.dumps(compare_backends(store, directory, arguments.blocks), indent=None if arguments.json else 2)
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
     command = commands.add_parser("create")
     command.add_argument("directory", type=Path)
     command.add_argument("--layout", choices=LAYOUTS, default="llama")
+    command.add_argument("--gguf", type=Path, help="also write the model to this file as Q4_0")
+    command = commands.add_parser("compare")
+    command.add_argument("model")
+    command.add_argument("--blocks", type=int, nargs="+", help="by default the first, middle and last")
+    command.add_argument("--json", action="store_true", help="print one line")
     command = commands.add_parser("import")
     command.add_argument("model")
     command.add_argument("store", type=Path)
@@ -183,16 +166,24 @@ def main() -> None:
     command.add_argument("--batch-size", type=int, default=1)
     command.add_argument("--steps", type=int, default=2, help="timed steps, after one untimed step")
     command.add_argument("--threads", type=int, default=2)
+    command.add_argument("--backend", choices=("auto", "engine", "pytorch"), default="auto")
     command.add_argument("--cpu", choices=CAPABILITIES, help="replace the CPU's reported capabilities")
     command.add_argument("--dense", action="store_true", help="train every value of a block")
     command.add_argument("--data", type=Path, help="a chat file, instead of generated chats")
     arguments = parser.parse_args()
     if arguments.command == "create":
         create_checkpoint(arguments.directory, arguments.layout)
+        if arguments.gguf:
+            sys.path.append(str(Path(__file__).parents[1]))
+            from tests.support.gguf_files import write_gguf
+
+            write_gguf(arguments.directory, arguments.gguf, pre_tokenizer="smollm")
+    elif arguments.command == "compare":
+        with tempfile.TemporaryDirectory() as directory:
+            print_comparison(arguments, Path(directory))
     elif arguments.command == "import":
         import_model(arguments.model, arguments.store)
     else:
-        torch.set_num_threads(arguments.threads)
         with tempfile.TemporaryDirectory() as directory:
             chat_path = Path(directory, "chats.jsonl")
             write_chats(chat_path, arguments.tokens, (1 + arguments.steps) * arguments.batch_size + 1)

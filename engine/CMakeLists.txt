@@ -1,4 +1,4 @@
-# An app's build takes the target fedlap_engine with add_subdirectory. See README.md.
+# An app's build takes the target fedlap_engine with add_subdirectory. See docs/engine.md.
 cmake_minimum_required(VERSION 3.22)
 project(fedlap_engine LANGUAGES CXX)
 
