@@ -107,11 +107,9 @@ def test_jobs_that_run_at_once_share_the_total_budget():
             if driver.list_running(ops.TrainRound):
                 driver.train_round()
                 confirm_receipt(driver)
-    updates = [item.update for item in driver.list_started(ops.SaveUpdate)]
-    costs = [
-        compute_cost(job, [item.round for item in updates if item.job_id == job.job_id])
-        for job in (chain.descriptor for chain in chains)
-    ]
+    costs = []
+    for driver.chain in chains:
+        costs.append(compute_cost(driver))
     assert min(costs) > 0 and compute_max_cost(8.0) / 2 < sum(costs) <= compute_max_cost(8.0)
 
 

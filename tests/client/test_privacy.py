@@ -57,6 +57,7 @@ def compute_cost(driver: Driver) -> float:
     norms = {
         item.update.round: item.metadata.norm_factor / 2**16
         for item in driver.list_actions(events.UpdateEncoded)
+        if item.update.job_id == job.job_id
     }
     value_sum = sum(
         norms[first] * norms[second] * job.guarantee.noise_correlation ** (abs(first - second) // 2)

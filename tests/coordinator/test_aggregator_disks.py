@@ -123,7 +123,7 @@ ROUND = IncompleteRound("job", 1)
 
 
 def create_pool():
-    store = SimpleNamespace(state=SimpleNamespace(aggregator_urls={}, draining_node_ids=()))
+    store = SimpleNamespace(state=SimpleNamespace(aggregator_urls={}, draining_node_ids=(), jobs=()))
     return AggregatorPool(AggregatorRegistry(lambda identity: False), store, None)
 
 

@@ -38,7 +38,7 @@ async def run_continuations(seed, unseen_share, max_queued_count):
     generator, round_counts = random.Random(seed), []
     clients = [SimpleNamespace(cost=0.0, recorded_cost=0.0) for _ in range(CLIENT_COUNT)]
 
-    async def get_costs(account, client_ids):
+    async def get_costs(account, client_ids, periods):
         return RecordedCosts(summarise_costs([item.recorded_cost for item in clients if item.recorded_cost]))
 
     async with run_planner(enrolled_count=CLIENT_COUNT) as planner:

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 class Figures:
     def __init__(self) -> None:
         self.start_time = self.end_time = self.download_bytes = self.invited_seconds = 0.0
-        self.trained_steps = self.best_steps = self.max_cohort_size = 0
+        self.trained_steps = self.best_steps = self.max_committed_cohort_size = self.max_cohort_size = 0
         self.commit_times: list[float] = []
         self.update_counts: list[int] = []
         self.counted_updates: list[dict[str, tuple[int, int]]] = []
@@ -34,6 +34,7 @@ class Figures:
         self.steps_by_client.update(step_counts)
         self.best_steps += sum(sorted(step_counts.values(), reverse=True)[:clients_per_round])
         self.update_counts.append(len(step_counts))
+        self.max_committed_cohort_size = max(self.max_committed_cohort_size, summary.assigned_count)
 
     @staticmethod
     def get_median_rate(clients: Mapping[str, "Client"]) -> float:
@@ -76,4 +77,5 @@ class Figures:
             "round_seconds_p50": statistics.median(periods),
             "round_seconds_max": max(periods),
             "max_selection_factor": self.max_cohort_size / spec.clients_per_round,
+            "max_committed_cohort_factor": self.max_committed_cohort_size / spec.clients_per_round,
         }
