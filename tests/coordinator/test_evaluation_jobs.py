@@ -17,6 +17,7 @@ from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.support.cluster import wait_until
@@ -26,14 +27,14 @@ SPEC = JobSpec(rounds=3, clients_per_round=2, local_steps=4, upload_bits=8, lear
 
 
 @contextlib.asynccontextmanager
-async def run_fleet(directory, locales, spec=SPEC):
+async def run_fleet(directory, locales, spec=SPEC, create_trainer=TinyTrainer, **options):
     """Yield an operator once the job "first" has version 3."""
-    async with run_servers(directory) as operator:
+    async with run_servers(directory, **options) as operator:
         clients = (
             serve_client(
                 create_access_profile(directory, "device", f"client-{index}"),
                 directory / f"client-{index}",
-                TinyTrainer(),
+                create_trainer(),
                 attributes={"locale": locale},
             )
             for index, locale in enumerate(locales)
@@ -117,3 +118,25 @@ async def test_an_evaluation_with_noise_runs_beside_its_unfinished_candidate(tmp
         for command in ("validate", "submit"):
             with pytest.raises(InvalidInputError, match="reports the attribute lcoale"):
                 await run_command(tmp_path, "job", command, path)
+
+
+async def test_an_evaluation_reads_the_candidates_periods_unless_it_names_others(tmp_path):
+    selected_periods = []
+
+    class PeriodTrainer(TinyTrainer):
+        select_periods = selected_periods.append
+
+    policy = PrivacyPolicy(min_sum_size=2, budget_period="month")
+    spec = replace(SPEC, periods=("2025-02",), privacy_epsilon=4.0, upload_bits=16)
+    async with run_fleet(tmp_path, ["de", "de"], spec, PeriodTrainer, policy=policy) as operator:
+        for options, expected in (
+            ((), spec.periods),
+            (("--period", "2025-03", "--period", "undated"), ("2025-03", "undated")),
+        ):
+            selected_periods.clear()
+            result = await run_command(
+                tmp_path, "eval", "--federated", "first@0", "first", "--json", *options
+            )
+            status = await operator.get_job(json.loads(result.stdout)[0]["job_id"])
+            assert (status.phase, status.spec.periods) == ("finished", expected)
+            assert set(selected_periods) == {expected}

@@ -190,6 +190,12 @@ def evaluate_models(
     epsilon: Annotated[
         float | None, typer.Option(help="With --federated: what it costs a client. Default: 0.5.")
     ] = None,
+    periods: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--period", help="With --federated: a budget period. Repeatable. Default: the candidate's."
+        ),
+    ] = None,
     fails_if_worse: Annotated[
         bool, typer.Option("--fail-if-worse", help="With --federated: exit with status 1 on a clear rise.")
     ] = False,
@@ -217,12 +223,17 @@ def evaluate_models(
 
         if data or baseline or prompts or held_out:
             raise typer.BadParameter("--federated excludes --data, --baseline, --prompts and --held-out")
-        settings = {"clients_per_round": clients, "privacy_epsilon": epsilon, "max_length": max_length}
+        settings = {
+            "clients_per_round": clients,
+            "privacy_epsilon": epsilon,
+            "max_length": max_length,
+            "periods": periods or None,
+        }
         return run_federated_evaluation(models, by, fails_if_worse, profile, as_json, **settings)
     if data is None:
         raise typer.BadParameter("either --data or --federated is required")
-    if fails_if_worse or (by, clients, epsilon) != (None, None, None):
-        raise typer.BadParameter("--by, --clients, --epsilon and --fail-if-worse need --federated")
+    if fails_if_worse or periods or (by, clients, epsilon) != (None, None, None):
+        raise typer.BadParameter("--by, --clients, --epsilon, --period and --fail-if-worse need --federated")
     from fedlap.cli.display import open_progress_display
     from fedlap.model.gguf.checkpoint import convert_to_directory
     from fedlap.operations.jobs import fetch_models

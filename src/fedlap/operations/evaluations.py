@@ -41,14 +41,17 @@ async def evaluate_on_clients(
 ) -> list[GroupEvaluation]:
     """Run one evaluation job, or one per value of the attribute `by`, and wait for the results.
 
-    `settings` are keys of a job file. An error or a cancellation cancels the jobs that have not ended.
+    `settings` are keys of a job file, and `periods` defaults to those of the candidate's job.
+    An error or a cancellation cancels the jobs that have not ended.
     """
     references = {"baseline": baseline, "candidate": candidate}
     for name, reference in references.items():
         status, version = await resolve_version(client, reference)
         references[name] = f"{status.job_id}@{version}"
+    policy = (await client.get_policy()).policy
     keys = {
         "clients_per_round": DEFAULT_CLIENT_COUNT,
+        "periods": status.spec.periods if policy.budget_period else (),
         **settings,
         **references,
         "kind": "evaluation",
@@ -58,7 +61,7 @@ async def evaluate_on_clients(
         spec = msgspec.convert(keys, WrittenJobSpec).get_spec()
     except msgspec.ValidationError as error:
         raise InvalidInputError(explain_error(error, WrittenJobSpec)) from error
-    specs, skipped_groups = await _plan_groups(client, spec, by)
+    specs, skipped_groups = await _plan_groups(client, spec, by, policy.min_sum_size)
     job_ids = {value: f"job-{secrets.token_hex(4)}" for value in specs}
     unended_ids, groups = list[str](), list[GroupEvaluation]()
     try:
@@ -83,10 +86,9 @@ def _describe_group(value: str | None, status: JobStatus) -> GroupEvaluation:
 
 
 async def _plan_groups(
-    client: OperatorClient, spec: JobSpec, by: str | None
+    client: OperatorClient, spec: JobSpec, by: str | None, min_sum_size: int
 ) -> tuple[dict[str | None, JobSpec], list[GroupEvaluation]]:
     """Return the job of each group that can reach the minimum sum size, and the other groups."""
-    min_sum_size = (await client.get_policy()).policy.min_sum_size
     clients = await client.count_eligible_clients(spec.eligibility, by)
     if not clients.sample_size:
         raise InvalidInputError("no client has checked in: start the clients first")
