@@ -72,6 +72,8 @@ class Invitations:
         """The clients that are expected to serve, by failure_count."""
         self._capacities: defaultdict[int, float] = defaultdict(float)
         """The sum of their capacities, by failure_count."""
+        self._paying_count = 0
+        """The ready clients that can afford the oldest open round."""
         self._peak_ready_count = 0
         model_size_bytes = sum(block.size_bytes for block in job.layout.blocks)
         self._load_seconds = _MIN_PROGRESS_TIMEOUT_SECONDS + model_size_bytes / _LOAD_BYTES_PER_SECOND
@@ -277,10 +279,13 @@ class Invitations:
         loading = readiness.catching_up
         if stalled_ids or len(readiness.ready) < self._job.min_updates:
             loading = self._exclude_overdue_clients(loading, now)
-        self._supply_counts = Counter(client.failure_count for client in (*readiness.ready, *loading))
+        # A client that has paid only for a later round stays invited, and must keep no other out.
+        paying = [client for client in readiness.ready if self._can_pay(client.report)]
+        self._paying_count = len(paying)
+        self._supply_counts = Counter(client.failure_count for client in (*paying, *loading))
         self._supply_counts[0] += unreplaced_count
         self._capacities = defaultdict(float, {0: unreplaced_count})
-        for client in (*readiness.ready, *loading):
+        for client in (*paying, *loading):
             self._capacities[client.failure_count] += client.capacity
         missing_count = count_required_clients(self.cohort_size) - sum(self._capacities.values())
         self._missing_count = max(self._missing_count, missing_count if self._member_ids else 0.0)
@@ -376,7 +381,7 @@ class Invitations:
 
     def _try_invite_client(self, report: ClientReport, now: float) -> bool:
         # A round that lacks clients takes even one whose budget ends with it.
-        is_short = len(self.readiness.ready) < self._job.min_updates
+        is_short = self._paying_count < self._job.min_updates
         round_count = 1 if is_short else self._job.open_round_count + 1
         last_round = min(self.latest_version + round_count, self._job.spec.rounds)
         if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
