@@ -21,6 +21,9 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Rotation by a steady stream of invitations](selection.md) |
 |  | [A job that diverges in its first round](divergence.md) |
 |  | [Paired evaluation replaces the detectors](paired-evaluation.md) |
+|  | [Concurrent jobs on the leader](concurrent-jobs.md) |
+|  | [Planning for the eligible clients](eligibility.md) |
+|  | [Evaluation jobs](evaluation-jobs.md) |
 | Learning | [Default learning rate, update limits and weighting](learning-rate.md) |
 |  | [Few chats and a long tenure](overfitting.md) |
 |  | [Which chats are held out](held-out-choice.md) |

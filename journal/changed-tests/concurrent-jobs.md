@@ -1,0 +1,14 @@
+# Tests changed for concurrent jobs
+
+| Test | Change |
+|---|---|
+| `test_state.py`: one job runs, and a paused one keeps the others queued | It keeps only the job that awaits it. A third one starts |
+| `test_commands.py`, `test_dashboard.py`: a second job is queued | It is submitted with `after_job_id` |
+| `test_aggregator_disks.py` | The round is an argument. The case without an incomplete round passes none, and has no outage to query |
+| `test_budget_planning.py`: a paused job reserves under a total limit | Replaced: it reserves nothing, and its resumption is refused. It still reserves against its continuation |
+| `test_budget_planning.py`: two jobs' unseen updates | No longer expected to fail. Its clients report `remaining_total_cost`, as the shipped ones do |
+| `test_fleet_sample.py`: only the latest four jobs keep their budgets | All recent jobs do, and four old ones. `first_version` has its own test, per job |
+| `deterministic/checks.py`: a client never returns to an earlier job | Unless the test started the jobs as concurrent. New: no client is invited to two jobs |
+| `deterministic/checks.py`: the record names a version's blobs | It follows index blobs, to which an ended job moves with its last commit |
+| `benchmarks/promise_check`: a client never returns to an earlier job | Only to one that a later job of the client continues, or that had ended before its submission |
+| `alerts_test.yml` | The series have `job_id`. New: paused jobs beside a running one raise no stall alert |
