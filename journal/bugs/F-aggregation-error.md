@@ -29,3 +29,20 @@ the RMS of one update, and they would triple to remove an error of 0.1. Passes w
 In `errors_exclude_the_noise_and_show_a_coarse_rounding` in `tests/audit/test_privacy_checks.py`, levels that are 100 times too coarse raise the rescaled error from 0.012 to 0.50. `tests/simulation/test_goals.py` exceeds each limit.
 
 **Cost.** `report.json` has one more key, and `run_scenarios.py main_job` exits with 1.
+
+## With a norm per update
+
+Under a guarantee the reference is now the job's own estimator: every update at its [stated norm](../update-norms.md) over **all** stripes, summed and divided by the job's divisor. Normalising an update is the algorithm, and no error.
+What remains is rounding, and the stripes that clients omit or that the key holders withhold. **That part is still open.**
+A run of 300 clients a round on an overloaded machine had 0.142, and 0.084 after rescaling. In 7 of its 20 rounds, fewer clients than the minimum sum size sent the last stripe.
+
+Making slow clients send more was tried in the fleet model, with 200 of 2,000 clients and 100 rounds:
+
+| Fewest stripes that a client sends | Ratio | Slowest links' share of the steps | Updates with the last stripe |
+|---|---|---|---|
+| **A quarter** | 1.065 | 0.244 | 65% |
+| Three quarters | 1.118 | 0.221 | 71% |
+| All | 1.170 | 0.185 | 100% |
+
+Two other fixes were not built. Fast clients could weight each stripe by the inverse of its senders' share, but with equal noise on all stripes, equal weights give the most signal. Random stripes per client would remove the bias between stripes,
+and with it the format in which a shorter update is a prefix. With the default `upload_bits`, no modelled client omitted a stripe.
