@@ -42,6 +42,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Correlated noise with one parameter](correlated-noise.md) |
 |  | [A budget per client, and how the planner spends it](privacy-budget.md) |
 |  | [A norm per update](update-norms.md) |
+|  | [Rounds per client in a large fleet](rounds-per-client.md) |
+|  | [Rehearsing a job](rehearsal.md) |
 |  | [The key holders' records, and where their time goes](key-holder-records.md) |
 |  | [Budgets per period](budget-periods.md)
 |  | [The cost ledger: a set of releases, on disk](cost-ledger.md) |

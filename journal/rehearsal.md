@@ -22,14 +22,14 @@ SmolLM2, 300 rounds, the noise of 100M-parameter blocks, delta 1e-6, seed 1 unle
 | Now | 2 | 2.164 | 63.1% | 0.46 |
 | That, at 0.8 and 1.25 times the rate | 2 | 2.183, 2.193 | 61.4%, 60.4% | 0.41, 0.50 |
 | That, with a correlation of 0.775 for 0.85 | 2 | 2.171 | 62.5% | 0.49 |
-| **Now** | 8 | MAINROW |
-| **Three times the tokens**, with the engine | 6 | X3ROW |
+| **Now**, seeds 1 and 3 | 8 | 2.131, 2.121 | 66.1%, 67.0% | 0.42, 0.42 |
+| **Three times the tokens**, with the engine | 6 | 2.030 | 75.3% | 0.45 |
 | Phones keep a median of 13 chats, with an early engine | 2 | 2.181 | 61.5% | 0.45 |
 | That, with a budget of three times the tokens | 2 | 2.072 | 71.5% | 0.50 |
 | Their control, with 60 chats each | 2 | 2.180 | 61.7% | 0.46 |
 | 6,500 of 1,000,000, epsilon 2: before | 2 | 2.095 | 69.4% | 0.58 |
 | Now | 2 | 2.133 | 66.0% | 0.77 |
-| **Now** | 8 | MILROW |
+| **Now**, three seeds | 8 | 1.963, 1.965, 1.978 | 81.4%, 81.2%, 80.1% | 0.54, 0.51, 0.54 |
 
 The goals of the bold rows were 70%, 78% and 85%, over three seeds. All are missed, and the other seeds did not finish on a shared machine.
 
@@ -40,14 +40,15 @@ If that loss is proportional to 1 / clients, the whole cohort would reach 67% in
 
 | Run | Trained clients | Loss | Gain |
 |---|---|---|---|
-| The engine and PyTorch, on one commit | 2 | PAIRROW |
+| The engine and PyTorch, on one commit | 2 | 2.180, 2.174 | 61.6%, 62.2% |
 | SmolLM2 as Q4_0, with an early engine | 2 | 3.040 to 2.282 | 0.758 nats, against 0.675 in 16 bits. It has no reference of its own |
 | distilgpt2, 60 rounds: the reference | 8 | 4.152 to 2.455 | 100% |
 | Before, at a rate of 10.3 | 4, 12 | 2.726, 2.657 | 84.1%, 88.1% |
 | Now, at a rate of 14 | 4, 12 | 2.780, 2.700 | 80.9%, 85.6% |
-| Now, at 0.7 times that rate | 12 | GPTROW |
+| Now, at 0.7 times that rate | 12 | 2.689 | 86.2% |
 
-GPTNOTE
+**distilgpt2 does not confirm the rules:** it is 2.5 points behind the earlier benchmark. Overshoot limits it, not noise, and the lower rate recovers only 0.6 points.
+The rest may come from the larger first pass or from the rehearsal's fewer tokens. No run separates the two.
 
 ## The default tokens, and the activation cache
 
