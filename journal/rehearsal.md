@@ -22,7 +22,7 @@ SmolLM2, 300 rounds, the noise of 100M-parameter blocks, delta 1e-6, seed 1 unle
 | Now | 2 | 2.164 | 63.1% | 0.46 |
 | That, at 0.8 and 1.25 times the rate | 2 | 2.183, 2.193 | 61.4%, 60.4% | 0.41, 0.50 |
 | That, with a correlation of 0.775 for 0.85 | 2 | 2.171 | 62.5% | 0.49 |
-| **Now**, seeds 1 and 3 | 8 | 2.131, 2.121 | 66.1%, 67.0% | 0.42, 0.42 |
+| **Now**, three seeds | 8 | 2.131, 2.123, 2.121 | 66.1%, 66.8%, 67.0% | 0.42, 0.41, 0.42 |
 | **Three times the tokens**, with the engine | 6 | 2.030 | 75.3% | 0.45 |
 | Phones keep a median of 13 chats, with an early engine | 2 | 2.181 | 61.5% | 0.45 |
 | That, with a budget of three times the tokens | 2 | 2.072 | 71.5% | 0.50 |
@@ -31,7 +31,7 @@ SmolLM2, 300 rounds, the noise of 100M-parameter blocks, delta 1e-6, seed 1 unle
 | Now | 2 | 2.133 | 66.0% | 0.77 |
 | **Now**, three seeds | 8 | 1.963, 1.965, 1.978 | 81.4%, 81.2%, 80.1% | 0.54, 0.51, 0.54 |
 
-The goals of the bold rows were 70%, 78% and 85%, over three seeds. All are missed, and the other seeds did not finish on a shared machine.
+The goals of the bold rows were 70%, 78% and 85%, over three seeds. All are missed, and the second has only one seed.
 
 **The sample's size matters more than I assumed.** Two clients had been within a point of 16 at epsilon 8. At a server rate of 14 their sampling noise costs 15 points against eight, and makes the new plan look worse than the old one.
 If that loss is proportional to 1 / clients, the whole cohort would reach 67% in the first job and 87% in the last. That is an extrapolation from two points. A small sample also biases a sweep towards low rates.
