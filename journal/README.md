@@ -153,5 +153,5 @@ demo and the simulation; the README and the performance page were written after 
 | Operator's tools | [Repeated submissions, late commands and unfinished exports](operator-requests.md) |
 |  | [The environment's conventions, and interrupted commands](environment.md) |
 |  | [Kernels that are compiled at installation](precompiled-kernels.md) |
-| [compiled-templates](compiled-templates.md) | Chat templates compiled at submission |
-| [small-client](small-client.md) | A client without PyTorch, Transformers or Numba |
+|  | [Chat templates compiled at submission](compiled-templates.md) |
+|  | [A client without PyTorch, Transformers or Numba](small-client.md) |

@@ -136,14 +136,14 @@ def test_chat_is_encoded_again_if_the_process_is_killed_while_it_works(tmp_path)
     _, trainer = load_private_trainer(tmp_path, "", "Hello")
     [chat], encoder = read_chats(tmp_path / "chats.jsonl"), trainer.dataset._encoder
     [child] = set(psutil.Process().children()) - previous_children
-    send_request = encoder._send_request
+    send_request = encoder._jinja_encoder._send_request
 
     def kill_and_send_request(request):
-        encoder._send_request = send_request
+        encoder._jinja_encoder._send_request = send_request
         child.kill()
         return send_request(request)
 
-    encoder._send_request = kill_and_send_request
+    encoder._jinja_encoder._send_request = kill_and_send_request
 
     assert len(encoder.encode_windows(chat, 0)) == 1 and not child.is_running()
 
