@@ -44,3 +44,29 @@ The eligibility check uses the scenario's attributes and its own comparison. Its
 
 A fleet host's router delays its phones' packets to other sites, before the relay. Delaying the servers' would mean changing the routes of real hosts,
 so that is left to the hosts' own tools, and each server host refuses to start the job if another site is nearer than the scenario says.
+
+## Measured
+
+`shared_fleet.toml` with the whole million on a quiet 32-core machine, cut to 14 rounds: the second other job starts in round 4, the site dies in round 9,
+and there is no evaluation or rolling restart. Three alternating runs of each commit. The first round's transfers weigh heavily in so short a run.
+
+| | 0130f5c6 | 64487483, with forecast selection |
+|---|---|---|
+| `effective_ratio` (goal 1.05) | 1.68, 1.32, 1.23 | 1.29, 1.38, 1.34 |
+| `max_other_job_ratio` (1.10) | 1.47, 1.24, 1.27 | 1.20, 1.35, 1.26 |
+| `counted_work` (0.95) | 0.88, 0.93, 0.94 | 0.94, 0.88, 0.90 |
+| `client_seconds_per_update` (18) | 26.9, 20.9, 20.0 | 22.5, 22.9, 23.0 |
+| `slow_compute_share` (0.18) | 0.148, 0.157, 0.152 | 0.180, 0.181, 0.177 |
+| `max_fault_delay_periods` (1.0) | 1.75, 0.83, 0.68 | 0.88, 0.86, 1.07 |
+| `commit_seconds.p50` | 6.1, 4.3, 4.2 | 4.4, 5.6, 4.7 |
+| Violations | 0, 0, 1 | 0, 0, 0 |
+
+The first run waited for its host's processors. In every run another job missed 90% of its rounds. The violation was a missing resync after a stale answer.
+Its records were not kept, but another run's had this cause, which the later commit removes: an emulated background upload outlived its client.
+
+Start-up takes 54 s, of which 30 s wait for check-ins, and the audit and report 18 s. The fleet takes 19 cores and the servers 7.6, so the machine is 83% busy.
+A run with a thirteenth of the fleet committed in 2.3 s. Whether CPU contention explains the rest is not known.
+In a worker's profile the update's commitment has 23% of the samples and the decoding and hashing of patches 11%.
+
+The unchanged file also ran for 60 rounds on a machine at a load of 80 to 160. All four jobs ran, both faults fired and the audit found nothing, but the ratio was 3.6.
+The workers grew from 11 to 33 GB there. First contacts that retry after timeouts stay in memory, which may explain it; a leak has not been excluded.
