@@ -24,8 +24,8 @@ import psutil
 import uvloop
 
 from fedlap.operations import create_cluster
-from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import get_node_directory, load_authority
+from fedlap.operations.cluster.processes import NodeProcesses
+from fedlap.operations.cluster.provisioning import get_node_directory, load_authority
 from fedlap.protocol.device_messages import CHECK_IN_PATH, IDLE_CHECK_IN_ALPN, CheckIn, CheckInReply
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import UnavailableError

@@ -18,9 +18,9 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.envelope import certify_envelope_key
-from fedlap.aggregation.planning import add_masking
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.envelope import certify_envelope_key
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import Download, PendingUpdate, RoundPlan
 from fedlap.client.store.disk_store import DiskStore

@@ -22,7 +22,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.client.interfaces import StoredJob
 from fedlap.client.state import operations as ops
 from fedlap.client.state.evaluations import Evaluations

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.grid import Grid, Segment, round_to_revision

@@ -19,17 +19,17 @@ from pathlib import Path
 from benchmarks.key_holders import ZeroUpdates, register_job, release_round, send_checks
 from fedlap.key_holder.server import KeyHolder
 from fedlap.operations import roles
-from fedlap.operations.changes import create_cluster
-from fedlap.operations.key_holder_merge import merge_history
-from fedlap.operations.key_holders import PolicyOptions
-from fedlap.operations.operator_client import open_operator_client
-from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import (
+from fedlap.operations.cluster.changes import create_cluster
+from fedlap.operations.cluster.processes import NodeProcesses
+from fedlap.operations.cluster.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     OPERATOR_PROFILE_NAME,
     get_node_directory,
     load_authority,
 )
+from fedlap.operations.custody.key_holder_merge import merge_history
+from fedlap.operations.custody.key_holders import PolicyOptions
+from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import UnavailableError

@@ -23,8 +23,8 @@ from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import create_record
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job, record_version
 from fedlap.coordinator.state.store import StateStore
-from fedlap.operations.changes import create_cluster
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.changes import create_cluster
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout

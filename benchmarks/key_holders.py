@@ -15,23 +15,27 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from fedlap.aggregation.envelope import EnvelopeContent, seal_envelope
-from fedlap.aggregation.evaluation_sets import compute_set_index
-from fedlap.aggregation.masked_format import (
+from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
+from fedlap.aggregation.masking.envelope import EnvelopeContent, seal_envelope
+from fedlap.aggregation.masking.masked_format import (
     FIRST_STATISTICS_SUM,
     FULL_TIME_SHARE,
     MaskedHeader,
     compute_check_digest,
 )
-from fedlap.aggregation.planning import add_masking
-from fedlap.aggregation.range_candidates import compute_tags, select_candidates
-from fedlap.aggregation.range_check import sample_mask
+from fedlap.aggregation.masking.range_candidates import compute_tags, select_candidates
+from fedlap.aggregation.masking.range_check import sample_mask
+from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.codec.ring import get_word_dtype
 from fedlap.key_holder.mask_sums import Mask, add_masks
-from fedlap.operations.changes import create_cluster
-from fedlap.operations.key_holders import PolicyOptions
-from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, get_node_directory, load_authority
+from fedlap.operations.cluster.changes import create_cluster
+from fedlap.operations.cluster.processes import NodeProcesses
+from fedlap.operations.cluster.provisioning import (
+    KEY_HOLDER_DIRECTORY_NAME,
+    get_node_directory,
+    load_authority,
+)
+from fedlap.operations.custody.key_holders import PolicyOptions
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import MAX_SELECTION_FACTOR, JobDescriptor, JobSpec, create_descriptor

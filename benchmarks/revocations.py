@@ -25,9 +25,10 @@ import psutil
 from benchmarks.cost_ledger import write_archived_jobs
 from fedlap.client.bootstrap import Bootstrap, load_bootstrap, request_profile
 from fedlap.issuer import registry
-from fedlap.operations import create_cluster, issuers, open_operator_client
-from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, list_topologies
+from fedlap.operations import create_cluster, open_operator_client
+from fedlap.operations.cluster.processes import NodeProcesses
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory, list_topologies
+from fedlap.operations.enrolment import issuers
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError, UnauthenticatedError, UnavailableError
 from fedlap.runtime.config import NodeConfig, load_node_config

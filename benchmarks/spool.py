@@ -9,9 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.aggregation.plain import PlainScheme
-from fedlap.aggregation.scheme import UpdateTerms
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.schemes.plain import PlainScheme
+from fedlap.aggregation.schemes.scheme import UpdateTerms
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregator.upload.accumulator import create_segments
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload
 from fedlap.codec.update import UpdateHeader, encode_update

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.client.revision import Revision
 from fedlap.codec.stripes import get_block_values
 from fedlap.model.gguf.values import open_block

@@ -1,6 +1,6 @@
 # Ring, stripes, noise and server rate of a masked job
 
-All of these follow from the job file and the policy, in `aggregation/planning.py`, because a user cannot be
+All of these follow from the job file and the policy, in `aggregation/sizing/planning.py`, because a user cannot be
 expected to choose a modulus. A *typical* RMS is 1.3 x `learning_rate` x sqrt(`local_steps`), or `update_rms`.
 
 ## Stripes and ring

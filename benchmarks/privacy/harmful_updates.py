@@ -16,15 +16,15 @@ from benchmarks.privacy.parties import (
     plan_masking,
     run_range_check,
 )
-from fedlap.aggregation.masked_format import (
+from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_VALUE_SUM,
     FIRST_VALUE_WORD,
     HEADER_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.aggregation.range_candidates import MEAN_SAMPLES_PER_SUM
-from fedlap.aggregation.range_check import compute_max_sum_rms
+from fedlap.aggregation.masking.range_candidates import MEAN_SAMPLES_PER_SUM
+from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.job import JobSpec, create_descriptor

@@ -7,22 +7,22 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.envelope import certify_envelope_key, open_envelope, seal_envelope
-from fedlap.aggregation.evaluation_sets import list_set_digests
-from fedlap.aggregation.keystream import generate_words
-from fedlap.aggregation.masked_format import (
+from fedlap.aggregation.evaluation.evaluation_sets import list_set_digests
+from fedlap.aggregation.masking.envelope import certify_envelope_key, open_envelope, seal_envelope
+from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     HEADER_SIZE_BYTES,
     PREFIX_SIZE_BYTES,
     TAG_TABLE_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.aggregation.noise import generate_noise
-from fedlap.aggregation.planning import add_masking
-from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
-from fedlap.aggregation.range_check import RangeSampler, sample_mask
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.masking.range_candidates import compute_candidate_sums, compute_tag_table
+from fedlap.aggregation.masking.range_check import RangeSampler, sample_mask
+from fedlap.aggregation.privacy.noise import generate_noise
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.codec.ring import get_word_dtype, pack_words
 from fedlap.key_holder.mask_sums import Mask, add_masks
 from fedlap.protocol.privacy import DEMO_POLICY, FULL_NORM_FACTOR

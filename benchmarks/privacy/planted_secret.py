@@ -20,18 +20,22 @@ import numpy as np
 
 from benchmarks.privacy.parties import Parties, open_mask_seed, plan_masking, run_range_check
 from benchmarks.quality import DEFAULT_MODEL, Dialogues, encode_chats
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.allowance import Allowance
-from fedlap.aggregation.keystream import sample_words
-from fedlap.aggregation.masked_format import (
+from fedlap.aggregation.masking.keystream import sample_words
+from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_VALUE_WORD,
     PREFIX_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.aggregation.noise import compute_draw_deviation
-from fedlap.aggregation.range_candidates import SAMPLE_COUNT
-from fedlap.aggregation.range_check import compute_blinding_deviation, correlate_blinding, draw_samples
+from fedlap.aggregation.masking.range_candidates import SAMPLE_COUNT
+from fedlap.aggregation.masking.range_check import (
+    compute_blinding_deviation,
+    correlate_blinding,
+    draw_samples,
+)
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.aggregation.privacy.noise import compute_draw_deviation
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.sampling import SKIP_BIT
 from fedlap.codec.stripes import get_block_values

@@ -16,17 +16,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlap.aggregation.evaluation_sets import compute_set_index
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
-from fedlap.aggregation.noise import generate_noise
-from fedlap.aggregation.range_check import compute_max_sum_rms
-from fedlap.aggregation.statistics import (
+from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
+from fedlap.aggregation.evaluation.statistics import (
     FIELD_COUNT,
     SET_WORD_COUNT,
     compute_difference_clip,
     decode_statistics,
     encode_statistics,
 )
+from fedlap.aggregation.masking.masked_format import (
+    BLINDING_WORD_COUNT,
+    FIRST_STATISTICS_SUM,
+    FIRST_VALUE_SUM,
+)
+from fedlap.aggregation.masking.range_check import compute_max_sum_rms
+from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.coordinator.feedback.quality import assess_quality
 from fedlap.protocol.evaluation import get_measured_evaluation
 from fedlap.protocol.privacy import PrivacyPolicy

@@ -14,8 +14,8 @@ from benchmarks.promise_check.events import ENDED_PHASES, StateCollected, write_
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload
 from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
 from benchmarks.promise_check.operators import SUBMISSION_FILE_NAME, Operator
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol.accountability import AUDIT_LOG_PATH
 from fedlap.protocol.device_messages import Ticket
 from fedlap.protocol.encoding import compute_digest, encode_message

@@ -13,9 +13,13 @@ from benchmarks.promise_check import backups, job
 from benchmarks.promise_check.http_requests import CheckError, Requester, record_errors
 from benchmarks.promise_check.operators import Operator
 from benchmarks.promise_check.server import choose_triggers, record_damage, record_restart
-from fedlap.operations.changes import create_cluster
-from fedlap.operations.key_holders import PolicyOptions
-from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, get_node_directory, list_topologies
+from fedlap.operations.cluster.changes import create_cluster
+from fedlap.operations.cluster.provisioning import (
+    KEY_HOLDER_DIRECTORY_NAME,
+    get_node_directory,
+    list_topologies,
+)
+from fedlap.operations.custody.key_holders import PolicyOptions
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH
 from fedlap.replication.state_files import read_record
 from fedlap.simulation.audit.replicas import watch_replicas

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from benchmarks.promise_check.events import ENDED_PHASES, CommandEnded, write_event
 from benchmarks.promise_check.http_requests import Requester, record_errors
-from fedlap.operations.provisioning import ProfileIssuer
+from fedlap.operations.cluster.provisioning import ProfileIssuer
 from fedlap.protocol.operator_messages import JOBS_PATH
 
 SUBMISSION_FILE_NAME = "submission.json"

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload, record_errors
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata, UpdateTerms
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobDescriptor

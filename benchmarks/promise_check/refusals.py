@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 from benchmarks.promise_check.events import CommandEnded, Event, StateCollected
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.protocol.privacy import DEFAULT_EPSILON, PRIVACY_DELTA
 from fedlap.simulation.audit.budget import compute_delta, compute_squared_sensitivity
 from fedlap.simulation.audit.durability import find_majority_times

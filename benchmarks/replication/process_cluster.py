@@ -9,9 +9,9 @@ import sys
 from pathlib import Path
 
 from benchmarks.replication.replica_process import APPEND_PATH, STATE_PATH, Append, AppendResult, ProcessState
-from fedlap.operations.addresses import DEFAULT_BASE_PORT
-from fedlap.operations.changes import create_cluster
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.cluster.addresses import DEFAULT_BASE_PORT
+from fedlap.operations.cluster.changes import create_cluster
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.runtime.config import load_node_config
 from fedlap.transport.http_client import HttpClient, create_client_context

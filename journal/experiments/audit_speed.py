@@ -11,9 +11,9 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.envelope import certify_envelope_key
-from fedlap.aggregation.planning import add_masking
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.envelope import certify_envelope_key
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import create_descriptor

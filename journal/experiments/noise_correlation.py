@@ -4,7 +4,7 @@ import itertools
 
 import numpy as np
 
-from fedlap.aggregation.noise import list_version_variances
+from fedlap.aggregation.privacy.noise import list_version_variances
 
 FLEET_SIZE, COHORT_SIZE, BLOCK_COUNT, PASS_COUNT = 20_000, 2_000, 30, 10
 IDEAL_NOISE = np.sqrt(BLOCK_COUNT * 1.86) / COHORT_SIZE

@@ -15,7 +15,7 @@ import psutil
 import uvloop
 from aiohttp import web
 
-from fedlap.operations.provisioning import get_node_directory, initialise_cluster, load_authority
+from fedlap.operations.cluster.provisioning import get_node_directory, initialise_cluster, load_authority
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
 from fedlap.runtime import server as node_server
 from fedlap.runtime.config import PeerConfig, load_node_config

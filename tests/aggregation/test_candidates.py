@@ -7,23 +7,23 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.privacy.parties import encode_unchecked_words
-from fedlap.aggregation import masked_encoder
-from fedlap.aggregation.keystream import generate_words
-from fedlap.aggregation.masked_format import (
+from fedlap.aggregation.masking import masked_encoder
+from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_VALUE_WORD,
     PREFIX_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.aggregation.range_candidates import compute_candidate_sums, select_candidates
-from fedlap.aggregation.range_check import (
+from fedlap.aggregation.masking.range_candidates import compute_candidate_sums, select_candidates
+from fedlap.aggregation.masking.range_check import (
     compute_blinding_deviation,
     compute_worst_rms,
     correlate_blinding,
     passes_every_selection,
     sample_mask,
 )
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.statistics import ClientStatistics
 from tests.support.masking import MaskedJob, create_range_query

@@ -6,18 +6,22 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_unit_costs
-from fedlap.aggregation.comparison import estimate_comparison
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
-from fedlap.aggregation.noise import generate_noise
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
-from fedlap.aggregation.range_check import compute_max_sum_rms
-from fedlap.aggregation.statistics import (
+from fedlap.aggregation.evaluation.comparison import estimate_comparison
+from fedlap.aggregation.evaluation.statistics import (
     SET_WORD_COUNT,
     compute_statistics_deviation,
     decode_statistics,
     encode_statistics,
 )
+from fedlap.aggregation.masking.masked_format import (
+    BLINDING_WORD_COUNT,
+    FIRST_STATISTICS_SUM,
+    FIRST_VALUE_SUM,
+)
+from fedlap.aggregation.masking.range_check import compute_max_sum_rms
+from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_unit_costs
+from fedlap.aggregation.privacy.noise import generate_noise
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol.job import Comparison
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics

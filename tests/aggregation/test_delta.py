@@ -2,9 +2,9 @@
 
 import pytest
 
-from fedlap.aggregation.budget import plan_guarantee
-from fedlap.aggregation.job_plan import plan_job
-from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.privacy.budget import plan_guarantee
+from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.client.interfaces import PrivacyLedger
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.protocol.encoding import decode_message, encode_message

@@ -1,12 +1,12 @@
 import numpy as np
 import pytest
 
-from fedlap.aggregation.eligible_clients import (
+from fedlap.aggregation.fleet.eligible_clients import (
     count_eligible_clients,
     estimate_count_range,
     require_eligible_clients,
 )
-from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec

@@ -5,19 +5,19 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.privacy.parties import encode_unchecked_words
-from fedlap.aggregation.evaluation_sets import (
+from fedlap.aggregation.evaluation.evaluation_sets import (
     SALT_SUMS,
     STATISTICS_SUMS,
     compute_query_digest,
     compute_set_index,
     list_set_digests,
 )
-from fedlap.aggregation.keystream import generate_words
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
-from fedlap.aggregation.policy import find_policy_violation
-from fedlap.aggregation.range_check import sample_mask
+from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
+from fedlap.aggregation.masking.range_check import sample_mask
+from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.key_holder.mask_sums import Mask, create_segments
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
 from tests.support.cluster import provision_cluster

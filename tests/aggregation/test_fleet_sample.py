@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedlap.aggregation.fleet_sample import FleetSample
-from fedlap.aggregation.hash_sample import MAX_SAMPLE_SIZE
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.hash_sample import MAX_SAMPLE_SIZE
 from fedlap.aggregator.check_in.sample_file import FILE_NAME, SampleFile
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal

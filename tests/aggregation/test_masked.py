@@ -7,8 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.privacy.parties import encode_unchecked_words
-from fedlap.aggregation.keystream import generate_normals, generate_words, sample_words
-from fedlap.aggregation.masked_format import (
+from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT
+from fedlap.aggregation.masking.keystream import generate_normals, generate_words, sample_words
+from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_STATISTICS_SUM,
     FIRST_VALUE_SUM,
@@ -16,10 +17,9 @@ from fedlap.aggregation.masked_format import (
     PREFIX_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.aggregation.noise import compute_max_norm, generate_noise
-from fedlap.aggregation.range_check import RangeSampler, sample_mask
-from fedlap.aggregation.statistics import SET_WORD_COUNT
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.masking.range_check import RangeSampler, sample_mask
+from fedlap.aggregation.privacy.noise import compute_max_norm, generate_noise
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.ring import centre_words, gather_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError

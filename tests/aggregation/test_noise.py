@@ -7,15 +7,15 @@ import numpy as np
 import pytest
 from prv_accountant import GaussianMechanism, PRVAccountant
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM, count_summed_words
-from fedlap.aggregation.noise import (
+from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM, count_summed_words
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.noise import (
     compute_max_norm,
     generate_noise,
     list_draw_weights,
     list_version_variances,
 )
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.privacy import FULL_NORM_FACTOR, PRIVACY_DELTA, PrivacyPolicy

@@ -6,12 +6,12 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.available_budget import count_absent_clients
-from fedlap.aggregation.job_plan import plan_job
-from fedlap.aggregation.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
-from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
-from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.available_budget import count_absent_clients
+from fedlap.aggregation.privacy.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
+from fedlap.aggregation.privacy.policy import find_policy_violation
+from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking, describe_privacy
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, create_descriptor, create_schedule

@@ -7,15 +7,15 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.estimates import PooledStatistics
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.statistics import (
+from fedlap.aggregation.evaluation.estimates import PooledStatistics
+from fedlap.aggregation.evaluation.statistics import (
     FIELD_COUNT,
     compute_statistics_deviation,
     decode_fields,
     encode_statistics,
     is_single_client,
 )
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.codec.update import HEADER_SIZE_BYTES, STATISTICS_SIZE_BYTES, InvalidUpdateError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.planning import BLANK_KEY, add_masking, describe_privacy
-from fedlap.aggregation.tuning import estimate_gain_nats, estimate_gain_share
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking, describe_privacy
+from fedlap.aggregation.sizing.tuning import estimate_gain_nats, estimate_gain_share
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.privacy import DEMO_POLICY, STRIPE_COUNT

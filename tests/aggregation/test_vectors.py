@@ -11,21 +11,26 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.envelope import is_envelope_key_certified, open_envelope
-from fedlap.aggregation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS, compute_set_index, list_set_digests
-from fedlap.aggregation.keystream import generate_words
-from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.policy import find_policy_violation
-from fedlap.aggregation.range_candidates import compute_candidate_sums, compute_tag_table
-from fedlap.aggregation.range_check import (
+from fedlap.aggregation.evaluation.evaluation_sets import (
+    SALT_SUMS,
+    STATISTICS_SUMS,
+    compute_set_index,
+    list_set_digests,
+)
+from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, encode_statistics
+from fedlap.aggregation.masking.envelope import is_envelope_key_certified, open_envelope
+from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.range_candidates import compute_candidate_sums, compute_tag_table
+from fedlap.aggregation.masking.range_check import (
     compute_blinding_deviation,
     compute_rms_limits,
     compute_worst_rms,
     correlate_blinding,
 )
-from fedlap.aggregation.statistics import FIELD_COUNT, encode_statistics
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.policy import find_policy_violation
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
 from fedlap.codec.stripes import get_trained_values
 from fedlap.protocol.job import JobDescriptor

@@ -8,7 +8,7 @@ import pytest
 import yarl
 
 from fedlap.aggregator.offload import pool
-from fedlap.operations.provisioning import load_authority
+from fedlap.operations.cluster.provisioning import load_authority
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn, CheckInReply
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.security.tokens import TokenVerifier

@@ -15,7 +15,7 @@ from fedlap.aggregator.check_in import invitations, service
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.server import run_aggregator
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol import seal_messages as seals
 from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, Announcement
 from fedlap.protocol.device_messages import (

@@ -5,12 +5,12 @@ import asyncio
 import numpy as np
 import pytest
 
-from fedlap.aggregation.masked_format import PREFIX_SIZE_BYTES, compute_check_digest, get_sum_offset
+from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, compute_check_digest, get_sum_offset
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.server import run_key_holder
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.runtime.key_holders import KeyHolderClient

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedlap.aggregation.update_hash import UpdateHasher
+from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.aggregator.upload.checksums import read_verified_leaves, select_covering_leaves
 from fedlap.protocol.errors import FencedError, InvalidInputError, UnavailableError

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedlap.aggregation.partial_sums import add_encoded_sums
+from fedlap.aggregation.schemes.partial_sums import add_encoded_sums
 from fedlap.aggregator.seal.tree import choose_children
 from fedlap.protocol import seal_messages as api
 from fedlap.protocol.encoding import encode_message

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from fedlap import failpoints
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_LENGTH_HEADER

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
+from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_round_cost
 from fedlap.codec.floats import round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.master import create_first_master

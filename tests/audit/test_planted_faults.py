@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.plain import PlainScheme
+from fedlap.aggregation.schemes.plain import PlainScheme
 from fedlap.aggregator.check_in.replies import describe_job
 from fedlap.client import events
 from fedlap.client.state.job import JobState

@@ -9,8 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import failpoints
-from fedlap.aggregation import budget, masked, masked_encoder, noise, range_check
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.masking import masked, masked_encoder, range_check
+from fedlap.aggregation.privacy import budget, noise
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.client.state import privacy
 from fedlap.client.state.job import JobState
 from fedlap.client.state.pacing import Pacer

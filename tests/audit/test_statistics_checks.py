@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedlap.aggregation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS
+from fedlap.aggregation.evaluation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS
 from fedlap.key_holder import mask_sums
 from fedlap.protocol.privacy import DEMO_POLICY
 from tests.audit.test_privacy_checks import list_details, run_job

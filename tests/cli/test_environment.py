@@ -10,7 +10,7 @@ import sys
 
 import pytest
 
-from fedlap.operations.client_lists import read_client_ids
+from fedlap.operations.enrolment.client_lists import read_client_ids
 from fedlap.runtime.logs import configure_logging
 from fedlap.storage.scratch import open_scratch_directory
 from fedlap.training.chats.formats import parse_chat

@@ -65,7 +65,7 @@ async def test_validate_submit_status_and_export_state_the_same_job(job_path, tm
                 await run_in_thread("job", command, job_path)
     job_path.write_text(job_path.read_text().replace("privacy_epsilon = inf\n", ""))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("fedlap.operations.key_holders.ADVISORY_TIMEOUT_SECONDS", 0.1)
+        patch.setattr("fedlap.operations.custody.key_holders.ADVISORY_TIMEOUT_SECONDS", 0.1)
         assert statement in (await run_in_thread("job", "validate", job_path)).stdout
 
 

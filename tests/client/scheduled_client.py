@@ -7,7 +7,7 @@ import time
 from types import SimpleNamespace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.planning import add_masking
+from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.executor import Executor
 from fedlap.client.state import operations as ops

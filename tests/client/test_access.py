@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedlap import client
 from fedlap.client import access, events, serve_client
 from fedlap.client.access import TokenSource, create_profile_reader
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.device_messages import CHECK_IN_PATH
 from fedlap.protocol.errors import ConflictError, UnauthenticatedError, UnavailableError
 from fedlap.storage.toml_files import write_toml_file

@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 from fedlap.cli.main import app
 from fedlap.client.device import DeviceDescription
 from fedlap.coordinator.job_runner import JobRunner
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.attributes import create_attributes
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn, CheckInReply
 from fedlap.protocol.encoding import decode_message, encode_message

@@ -17,8 +17,8 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fedlap.client import events
-from fedlap.operations.backup import create_backup
-from fedlap.operations.provisioning import load_topology
+from fedlap.operations.backups.backup import create_backup
+from fedlap.operations.cluster.provisioning import load_topology
 from fedlap.protocol.cdn import CDN_COMMAND_PATH, CdnCommand, CdnSettings
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn, CheckInReply
 from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError

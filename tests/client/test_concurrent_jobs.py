@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.client import events
 from fedlap.client.interfaces import StoredJob
 from fedlap.client.state import operations as ops

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.upload_margin import compute_planned_size
+from fedlap.aggregation.sizing.upload_margin import compute_planned_size
 from fedlap.client.compute.tensor_check import ModelCheck, compute_fingerprint
 from fedlap.client.state.catch_up import list_required_blobs, plan_catch_up
 from fedlap.client.state.pacing import Pacer, RateEstimator, StepProgress

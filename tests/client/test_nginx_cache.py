@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 
 from fedlap.client import events
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.device_messages import BLOB_PATH
 from fedlap.protocol.errors import (
     FedlapError,

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.client import DiskStore, events
 from fedlap.client.interfaces import ClientRecord, JobCharges, PrivacyLedger, WorkShares
 from fedlap.client.state import operations as ops

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.client import events
 from fedlap.client.interfaces import ClientRecord, JobCharges, PendingRound, PrivacyLedger
 from fedlap.client.state import operations as ops

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.codec.master import advance_master
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobSpec, create_descriptor

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from hypothesis import given, strategies
 
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.grid import Segment, round_to_revision

@@ -7,8 +7,8 @@ from fedlap.aggregator.server import run_aggregator
 from fedlap.client.runner import serve_client
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from tests.support.cluster import provision_cluster, wait_until
 
 

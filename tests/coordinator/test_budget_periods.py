@@ -5,12 +5,12 @@ from datetime import UTC, date, datetime
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_epsilon, compute_max_cost
-from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.privacy.accounting import compute_epsilon, compute_max_cost
+from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.client.interfaces import JobCharges, PrivacyLedger
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.coordinator.api.planning_inputs import fetch_policy
-from fedlap.operations.key_holders import PolicyOptions
+from fedlap.operations.custody.key_holders import PolicyOptions
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError

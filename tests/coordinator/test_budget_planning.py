@@ -11,10 +11,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.allowance import Allowance
-from fedlap.aggregation.fleet_sample import FleetSample
-from fedlap.aggregation.job_plan import plan_job
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.coordinator.api.planning_inputs import explain_lost_budget, fetch_policy
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.scheduling.scheduler import Scheduler

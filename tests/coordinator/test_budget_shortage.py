@@ -4,14 +4,14 @@ import shutil
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_job_cost
+from fedlap.aggregation.privacy.accounting import compute_job_cost
 from fedlap.aggregator.check_in.sample_file import SampleFile
 from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
-from fedlap.operations.jobs import validate_continuation
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.job_control.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.eligibility import AttributeRange
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor, JobSpec

@@ -8,8 +8,8 @@ import signal
 
 from playwright.async_api import async_playwright, expect
 
-from fedlap.operations.diagnosis import diagnose_cluster
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.diagnosis import diagnose_cluster
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
 from tests.coordinator.test_reported_losses import ScriptedTrainer

@@ -13,7 +13,7 @@ from fedlap.cli.main import app
 from fedlap.client.runner import serve_client
 from fedlap.codec.floats import convert_to_float32
 from fedlap.operations import evaluate_on_clients
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference

@@ -17,9 +17,9 @@ from fedlap.coordinator.links.verdict import (
     find_loaded_ids,
     is_aggregator_lost,
 )
-from fedlap.operations.diagnosis import diagnose_cluster
-from fedlap.operations.drain import drain_aggregator
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.diagnosis import diagnose_cluster
+from fedlap.operations.cluster.drain import drain_aggregator
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.probe_messages import LinkResult

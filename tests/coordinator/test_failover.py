@@ -6,7 +6,7 @@ from fedlap import failpoints
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.client import events
 from fedlap.coordinator.job_runner import JobRunner
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.fleet_model.__main__ import run_model
-from fedlap.aggregation.allowance import Allowance
+from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.simulation.fleet_model.client import Client

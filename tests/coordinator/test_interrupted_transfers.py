@@ -11,8 +11,8 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, UnavailableError
 from fedlap.protocol.job import JobSpec

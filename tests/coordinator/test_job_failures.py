@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation import job_plan
+from fedlap.aggregation.sizing import job_plan
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.protocol import job as job_module
 from fedlap.protocol.errors import InvalidInputError

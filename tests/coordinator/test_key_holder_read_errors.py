@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from fedlap.key_holder.server import run_key_holder
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.runtime.config import load_node_config
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.coordinator.test_masked_rounds import create_spec, create_trainers

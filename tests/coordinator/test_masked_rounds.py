@@ -13,8 +13,8 @@ from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.coordinator.commit.preparer import VersionPreparer
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
-from fedlap.operations.key_holders import PolicyOptions, change_policy
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
+from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
-from fedlap.operations.backup import create_backup, restore_backup
-from fedlap.operations.jobs import validate_continuation
-from fedlap.operations.key_holder_merge import merge_history
+from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.custody.key_holder_merge import merge_history
+from fedlap.operations.job_control.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.ledger_messages import Coverage
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.privacy.self_pause import SCENARIOS, simulate_job
-from fedlap.aggregation.statistics import SET_WORD_COUNT
+from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT
 from fedlap.coordinator.feedback.quality import assess_quality
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.jobs import create_job, create_summary

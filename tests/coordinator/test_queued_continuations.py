@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.allowance import Allowance
-from fedlap.aggregation.cost_quantiles import summarise_costs
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.aggregation.privacy.cost_quantiles import summarise_costs
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.key_holder_messages import RecordedCosts
 from tests.coordinator.test_budget_planning import run_planner

@@ -9,8 +9,8 @@ from typer.testing import CliRunner
 
 from fedlap.cli.job import app
 from fedlap.coordinator.server import run_coordinator
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.runtime.config import load_node_config, update_node_settings

@@ -11,15 +11,15 @@ from http.client import HTTPSConnection
 
 import pytest
 
-from fedlap.operations.backup import create_backup, restore_backup
-from fedlap.operations.changes import renew_credentials, rotate_key
-from fedlap.operations.diagnosis import diagnose_cluster
-from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import (
+from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.cluster.changes import renew_credentials, rotate_key
+from fedlap.operations.cluster.diagnosis import diagnose_cluster
+from fedlap.operations.cluster.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     create_access_profile,
     get_node_directory,
 )
+from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.device_messages import CHECK_IN_PATH
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import REGISTER_PATH

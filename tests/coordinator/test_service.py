@@ -14,7 +14,7 @@ import pytest
 
 from fedlap import failpoints
 from fedlap.client import ModelLoadError
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_PATH, Ticket
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError

@@ -4,7 +4,7 @@ import pytest
 
 from fedlap.model.history import SNAPSHOT_INTERVAL
 from fedlap.model.provenance import read_provenance, verify_export
-from fedlap.operations.jobs import export_job
+from fedlap.operations.job_control.jobs import export_job
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase

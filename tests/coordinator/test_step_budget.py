@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.coordinator.scheduling.step_budget import choose_step_budget
 from fedlap.protocol.device_messages import PaceReport
 from fedlap.protocol.privacy import PrivacyPolicy

@@ -14,10 +14,10 @@ from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.state import service_state
 from fedlap.coordinator.state.store import StateStore
 from fedlap.key_holder.store import KeyHolderStore
-from fedlap.operations.job_file import load_job_file
-from fedlap.operations.jobs import validate_continuation
+from fedlap.operations.cluster.provisioning import get_node_directory
+from fedlap.operations.job_control.job_file import load_job_file
+from fedlap.operations.job_control.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor, JobSpec

@@ -10,8 +10,8 @@ from collections import defaultdict
 import numpy as np
 from aiohttp import web
 
-from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
-from fedlap.aggregation.noise import generate_noise
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.client import events
 from fedlap.client.compute.payload import encode_payload
 from fedlap.codec.master import create_first_master

@@ -19,9 +19,13 @@ from fedlap import failpoints
 from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
-from fedlap.operations.diagnosis import diagnose_cluster
+from fedlap.operations.cluster.diagnosis import diagnose_cluster
+from fedlap.operations.cluster.provisioning import (
+    create_access_profile,
+    get_node_directory,
+    initialise_cluster,
+)
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, initialise_cluster
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.replication.service import ReplicationService

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from fedlap.aggregation import envelope
+from fedlap.aggregation.masking import envelope
 
 _ASYMMETRIC = "cryptography.hazmat.primitives.asymmetric"
 # Unlike cryptography's HPKE, this one takes the ephemeral key. The shipped code still opens each envelope.
@@ -49,7 +49,7 @@ def create_entropy_replacements(seed):
         "cryptography.x509.CertificateBuilder.sign": functools.partialmethod(
             x509.CertificateBuilder.sign, ecdsa_deterministic=True
         ),
-        "fedlap.aggregation.envelope._SUITE": SimpleNamespace(
+        "fedlap.aggregation.masking.envelope._SUITE": SimpleNamespace(
             encrypt=encrypt_envelope, decrypt=envelope._SUITE.decrypt
         ),
     }

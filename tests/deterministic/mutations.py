@@ -1,6 +1,6 @@
 """Planted bugs: edits of the shipped source, each of which one check of the simulation must catch."""
 
-from fedlap.aggregation import masked
+from fedlap.aggregation.masking import masked
 from fedlap.aggregator.exchange import ExchangeService
 from fedlap.client.state.check_ins import CheckIns
 from fedlap.client.state.job import JobState

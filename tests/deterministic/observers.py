@@ -6,8 +6,8 @@ import contextlib
 import msgspec
 import numpy as np
 
-from fedlap.aggregation.masked import MaskedScheme
-from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, compute_check_digest
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, compute_check_digest
 from fedlap.protocol import key_holder_messages as key_holder_api
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.manifest import Contribution

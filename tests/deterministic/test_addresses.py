@@ -2,7 +2,7 @@
 
 import asyncio
 
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.node_messages import ADDRESS_NOTICE_PATH, AddressNotice
 from fedlap.runtime.node import open_node
 from tests.deterministic.cluster import Settings, run_simulation

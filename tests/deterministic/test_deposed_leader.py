@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fedlap.operations import backup, backup_source
+from fedlap.operations.backups import backup, backup_source
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobSpec

@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from fedlap.operations.diagnosis import format_report
+from fedlap.operations.cluster.diagnosis import format_report
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
 from tests.deterministic.observers import start_observers

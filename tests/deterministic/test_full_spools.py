@@ -4,7 +4,7 @@ import pytest
 
 from fedlap.aggregator import disk
 from fedlap.codec.update import compute_update_size
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.runtime.config import update_node_settings
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation

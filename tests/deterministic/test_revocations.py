@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
+from fedlap.operations.cluster.provisioning import create_access_profile, load_authority
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, load_authority
 from fedlap.protocol.errors import FedlapError, UnauthenticatedError
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH
 from tests.deterministic import faults

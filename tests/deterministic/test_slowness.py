@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.commit import attempt
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication import lateness, quorum
 from fedlap.replication.network import HttpNetwork

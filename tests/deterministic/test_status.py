@@ -13,10 +13,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.key_holder.envelopes import EnvelopeChecker
-from fedlap.operations.diagnosis import format_report
-from fedlap.operations.drain import drain_aggregator
+from fedlap.operations.cluster.diagnosis import format_report
+from fedlap.operations.cluster.drain import drain_aggregator
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import get_node_directory
 from fedlap.protocol.errors import UnauthenticatedError
 from fedlap.runtime.config import load_node_config
 from fedlap.security.tokens import TokenVerifier

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masked_format import MaskedHeader
-from fedlap.aggregation.range_check import sample_mask
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.masking.masked_format import MaskedHeader
+from fedlap.aggregation.masking.range_check import sample_mask
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.client.interfaces import Download
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedlap.model.importer import import_checkpoint
-from fedlap.operations.provisioning import load_authority
+from fedlap.operations.cluster.provisioning import load_authority
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import JobSpec
 from fedlap.simulation.fleet.spec import READY_LINE, START_LINE, Behaviour, ClientFault, WorkerSpec

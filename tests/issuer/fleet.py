@@ -5,7 +5,8 @@ import contextlib
 from fedlap.client import load_bootstrap
 from fedlap.client.bootstrap import request_profile
 from fedlap.issuer.server import run_issuer
-from fedlap.operations import issuers, open_operator_client
+from fedlap.operations import open_operator_client
+from fedlap.operations.enrolment import issuers
 from fedlap.protocol.errors import UnavailableError
 from tests.coordinator.fleet import run_tasks
 from tests.support.attestation import CertifiedKey, Service

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from fedlap.client.bootstrap import restrict_enrolment
 from fedlap.issuer import challenges
-from fedlap.operations.key_holders import PolicyOptions, change_policy
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
+from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.errors import ConflictError, UnauthenticatedError
 from fedlap.protocol.privacy import Enrolment, PrivacyPolicy

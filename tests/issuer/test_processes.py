@@ -7,7 +7,8 @@ import pytest
 
 from fedlap.client import events, serve_client
 from fedlap.client.bootstrap import ProfileRenewer
-from fedlap.operations import issuers, key_holders
+from fedlap.operations.custody import key_holders
+from fedlap.operations.enrolment import issuers
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.job import JobSpec
 from fedlap.runtime.tasks import run_all

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
-from fedlap.operations import issuers, open_operator_client
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations import open_operator_client
+from fedlap.operations.cluster.provisioning import get_node_directory
+from fedlap.operations.enrolment import issuers
 from fedlap.protocol.errors import FedlapError, ForbiddenError, UnavailableError
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH, Revocation
 from fedlap.runtime.config import load_node_config

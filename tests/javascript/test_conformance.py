@@ -11,7 +11,7 @@ import jsonschema
 import openapi_spec_validator
 import pytest
 
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from fedlap.transport.http_client import create_client_context
 from tests.coordinator.fleet import run_servers

@@ -11,10 +11,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedlap.aggregation.accounting import compute_max_cost
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.codec.floats import convert_to_float32
 from fedlap.codec.stripes import get_block_values
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.manifest import Manifest

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.coordinator.scheduling.invitations import Invitations
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from fedlap.transport.config import EnrolmentFile, write_access_profile, write_toml_file
 from tests.coordinator.fleet import run_servers

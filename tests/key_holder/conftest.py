@@ -11,8 +11,8 @@ from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.server import run_key_holder
 from fedlap.key_holder.store import KeyHolderStore
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import provision_cluster

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from fedlap.aggregation.masked_format import compute_check_digest
+from fedlap.aggregation.masking.masked_format import compute_check_digest
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.ledger_entries import sum_costs
 from fedlap.key_holder.revocations import Revocations

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
-from fedlap.aggregation.allowance import Allowance
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_round_cost
+from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import create_descriptor

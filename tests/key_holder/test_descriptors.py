@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
-from fedlap.aggregation.noise import compute_max_norm
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.privacy.noise import compute_max_norm
 from fedlap.codec.ring import centre_words
 from fedlap.key_holder.mask_sums import Mask, add_masks
 from fedlap.protocol import key_holder_messages as api

@@ -11,9 +11,9 @@ from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator import key_registration
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder import maintenance
-from fedlap.operations.backup import create_backup, restore_backup
-from fedlap.operations.key_holders import connect_key_holders
-from fedlap.operations.provisioning import ProfileIssuer, get_node_directory
+from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.cluster.provisioning import ProfileIssuer, get_node_directory
+from fedlap.operations.custody.key_holders import connect_key_holders
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.runtime.config import update_node_settings

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from fedlap.key_holder.charge_runs import create_charges
-from fedlap.operations import key_holder_merge
+from fedlap.operations.custody import key_holder_merge
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.ledger_messages import (

@@ -4,10 +4,10 @@ import re
 
 import pytest
 
-from fedlap.operations.enrolment_registry import list_revocations
-from fedlap.operations.key_holders import PolicyOptions, create_separate_key_holders, write_grant
+from fedlap.operations.cluster.provisioning import ProfileIssuer
+from fedlap.operations.custody.key_holders import PolicyOptions, create_separate_key_holders, write_grant
+from fedlap.operations.enrolment.enrolment_registry import list_revocations
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.errors import ConflictError, UnauthenticatedError
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import load_access_profile

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_job_cost
+from fedlap.aggregation.privacy.accounting import compute_job_cost
 from fedlap.key_holder import migration
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.ledger_messages import CoverageRequest

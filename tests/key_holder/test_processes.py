@@ -10,12 +10,12 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
-from fedlap.aggregation.masked_format import compute_check_digest
-from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.masking.masked_format import compute_check_digest
+from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.cli.main import app
+from fedlap.operations.cluster.processes import NodeProcesses
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import (

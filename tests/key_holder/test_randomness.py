@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedlap.aggregation.envelope import EnvelopeContent
-from fedlap.aggregation.keystream import generate_normals
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
-from fedlap.aggregation.noise import generate_noise
-from fedlap.aggregation.range_check import sample_mask
+from fedlap.aggregation.masking.envelope import EnvelopeContent
+from fedlap.aggregation.masking.keystream import generate_normals
+from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
+from fedlap.aggregation.masking.range_check import sample_mask
+from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.client.compute.round_output import RoundOutput
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, create_segments
 from fedlap.protocol import key_holder_messages as api

@@ -4,11 +4,15 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.operations.changes import replace_node
-from fedlap.operations.enrolment_registry import count_enrolments, list_revocations, record_revocation
-from fedlap.operations.key_holder_access import KeyHolderGrant
+from fedlap.operations.cluster.changes import replace_node
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory, load_authority
+from fedlap.operations.custody.key_holder_access import KeyHolderGrant
+from fedlap.operations.enrolment.enrolment_registry import (
+    count_enrolments,
+    list_revocations,
+    record_revocation,
+)
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, load_authority
 from fedlap.protocol.log import LogLoader
 from fedlap.runtime.config import load_node_config
 from fedlap.security.files import load_node_credentials
@@ -101,7 +105,7 @@ async def test_merge_accepts_a_revocation_of_a_whole_token_from_0_3_0(
 
     async with run_key_holders(POLICY, **SETTINGS) as former:
         save_history(former, tmp_path / "former")
-    monkeypatch.setattr("fedlap.operations.key_holder_merge.LogLoader", EarlierLogLoader)
+    monkeypatch.setattr("fedlap.operations.custody.key_holder_merge.LogLoader", EarlierLogLoader)
     assert "costs of" in await deployment.run_command("merge", str(tmp_path / "former"))
     assert list_revocations(deployment.directory / "key-holders") == ["subject:other"]
     assert f"token:{read_unverified_claims(credential).jti}" in caplog.text and credential not in caplog.text

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.masked_format import (
+from fedlap.aggregation.masking.masked_format import (
     FIRST_STATISTICS_SUM,
     PREFIX_SIZE_BYTES,
     count_summed_words,
     get_sum_offset,
 )
-from fedlap.aggregation.noise import compute_draw_deviation, generate_noise, list_draw_weights
+from fedlap.aggregation.privacy.noise import compute_draw_deviation, generate_noise, list_draw_weights
 from fedlap.key_holder.ledger import MAX_ENVELOPES_PER_CREDENTIAL
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message

@@ -6,8 +6,8 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
+from fedlap.operations.cluster.provisioning import ProfileIssuer
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
-from fedlap.operations.provisioning import ProfileIssuer
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.security.tokens import read_unverified_claims
 

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.masked_format import FIRST_VALUE_WORD, PREFIX_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.range_check import (
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_WORD, PREFIX_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.range_check import (
     SAMPLE_COUNT,
     RangeSampler,
     compute_blinding_deviation,

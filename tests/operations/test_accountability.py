@@ -15,12 +15,12 @@ from fedlap.coordinator.server import run_coordinator
 from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.model.provenance import PROVENANCE_FILE_NAME
-from fedlap.operations import changes
-from fedlap.operations.backup import create_backup, restore_backup
-from fedlap.operations.jobs import export_job
+from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.cluster import changes
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.exports.verification import verify_export
+from fedlap.operations.job_control.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
-from fedlap.operations.verification import verify_export
 from fedlap.protocol.errors import ForbiddenError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference

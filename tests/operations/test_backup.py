@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
-from fedlap.operations import backup
-from fedlap.operations.backup import create_backup, restore_backup
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.backups import backup
+from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.log import BlobLog, Log
@@ -185,7 +185,7 @@ def test_read_error_of_a_backup_names_the_file(tmp_path, nodes, monkeypatch):
         raise OSError(errno.EIO, "Input/output error")
 
     commit_job(nodes[0], 1)
-    monkeypatch.setattr("fedlap.operations.backup.read_file_chunks", read_chunks)
+    monkeypatch.setattr("fedlap.operations.backups.backup.read_file_chunks", read_chunks)
     with pytest.raises(IntegrityError, match=f"{nodes[0]}/data/blobs/.* unreadable"):
         create_backup(nodes[0], tmp_path / "backup")
 

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from fedlap.operations.provisioning import create_access_profile, load_topology
+from fedlap.operations.cluster.provisioning import create_access_profile, load_topology
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.runtime.config import load_node_config
 

@@ -4,9 +4,9 @@ from prometheus_client import CollectorRegistry
 
 from fedlap.coordinator.dashboard.job_view import apply_cluster_problems, create_job_view
 from fedlap.coordinator.problems.replicas import find_clock_problems
-from fedlap.operations.diagnosis import diagnose_cluster, format_report
+from fedlap.operations.cluster.diagnosis import diagnose_cluster, format_report
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import (
     AggregatorHealth,

@@ -9,11 +9,11 @@ from typer.testing import CliRunner
 
 from fedlap import operations
 from fedlap.cli.main import app
-from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments
-from fedlap.operations.key_holders import PolicyOptions, change_policy
+from fedlap.operations.cluster.provisioning import create_access_profile
+from fedlap.operations.cluster.topology import Topology
+from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
+from fedlap.operations.enrolment.enrolment_registry import count_enrolments, record_enrolments
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile
-from fedlap.operations.topology import Topology
 from fedlap.protocol.errors import InvalidInputError, UnavailableError
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.security.tokens import read_unverified_claims

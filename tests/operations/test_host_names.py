@@ -5,9 +5,9 @@ import socket
 import pytest
 from aiohttp import web
 
-from fedlap.operations import changes
-from fedlap.operations.addresses import parse_public_url
-from fedlap.operations.provisioning import get_node_directory, load_topology
+from fedlap.operations.cluster import changes
+from fedlap.operations.cluster.addresses import parse_public_url
+from fedlap.operations.cluster.provisioning import get_node_directory, load_topology
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.node import open_node

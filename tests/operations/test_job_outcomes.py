@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import operations
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobStatus, JobSubmission, VersionReference

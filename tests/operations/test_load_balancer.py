@@ -9,8 +9,8 @@ import pytest
 import yarl
 from aiohttp import web
 
-from fedlap.operations import changes
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.cluster import changes
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.device_messages import BLOB_PATH
 from fedlap.protocol.errors import FedlapError
 from fedlap.runtime.node import open_node

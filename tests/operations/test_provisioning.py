@@ -21,18 +21,22 @@ from typer.testing import CliRunner
 from fedlap.cli.main import app
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import run_key_holder
-from fedlap.operations import changes
-from fedlap.operations.client_lists import read_client_ids
-from fedlap.operations.enrolment_registry import count_enrolments, record_enrolments, record_revocation
-from fedlap.operations.key_holders import PolicyOptions, change_policy
-from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import (
+from fedlap.operations.cluster import changes
+from fedlap.operations.cluster.provisioning import (
     ProfileIssuer,
     create_access_profile,
     get_node_directory,
     load_authority,
     load_topology,
 )
+from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
+from fedlap.operations.enrolment.client_lists import read_client_ids
+from fedlap.operations.enrolment.enrolment_registry import (
+    count_enrolments,
+    record_enrolments,
+    record_revocation,
+)
+from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime import config as runtime_config
 from fedlap.runtime.config import load_node_config, update_node_settings
@@ -433,7 +437,7 @@ async def test_repetition_completes_a_command_that_a_full_disk_interrupted(
     old_token = load_access_profile(tmp_path / "operator.toml").token
     for step in ("add", "activate", "retire"):
         with monkeypatch.context() as patch, pytest.raises(OSError, match="full"):
-            patch.setattr("fedlap.operations.provisioning.write_access_profile", fail_write)
+            patch.setattr("fedlap.operations.cluster.provisioning.write_access_profile", fail_write)
             changes.rotate_key(tmp_path, "token", step)
         changes.rotate_key(tmp_path, "token", step)
     async with open_node(get_node_directory(tmp_path, "aggregator-1")) as node:

@@ -8,7 +8,7 @@ from typer.testing import CliRunner
 from fedlap.cli.main import app
 from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import ServiceState
-from fedlap.operations.provisioning import get_node_directory, read_operator_subject
+from fedlap.operations.cluster.provisioning import get_node_directory, read_operator_subject
 from fedlap.protocol.log import Log
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record, write_record
 from fedlap.storage.blobs import BlobStore

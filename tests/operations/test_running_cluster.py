@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from fedlap.client import events
 from fedlap.model.history import list_history_blobs
+from fedlap.operations.cluster.provisioning import load_topology
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import load_topology
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, NotFoundError, UnauthenticatedError
 from fedlap.protocol.job import JobSpec

@@ -2,8 +2,8 @@
 
 import pytest
 
-from fedlap.operations.changes import add_aggregator, create_cluster, replace_node
-from fedlap.operations.provisioning import list_topologies
+from fedlap.operations.cluster.changes import add_aggregator, create_cluster, replace_node
+from fedlap.operations.cluster.provisioning import list_topologies
 from fedlap.protocol.errors import InvalidInputError
 
 

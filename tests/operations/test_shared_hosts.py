@@ -6,11 +6,11 @@ import pytest
 
 from fedlap.coordinator.state.migration import create_record
 from fedlap.coordinator.state.service_state import ServiceState
-from fedlap.operations.addresses import create_peers
-from fedlap.operations.backup import restore_backup
-from fedlap.operations.changes import create_cluster, renew_credentials
-from fedlap.operations.key_holders import PolicyOptions, create_separate_key_holders
-from fedlap.operations.provisioning import get_node_directory, load_topology
+from fedlap.operations.backups.backup import restore_backup
+from fedlap.operations.cluster.addresses import create_peers
+from fedlap.operations.cluster.changes import create_cluster, renew_credentials
+from fedlap.operations.cluster.provisioning import get_node_directory, load_topology
+from fedlap.operations.custody.key_holders import PolicyOptions, create_separate_key_holders
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, write_record
 from fedlap.runtime.config import load_node_config

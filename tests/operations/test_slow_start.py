@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 
-from fedlap.operations.processes import NodeProcesses, run_local_cluster
+from fedlap.operations.cluster.processes import NodeProcesses, run_local_cluster
 from tests.support.cluster import provision_cluster, wait_until
 
 

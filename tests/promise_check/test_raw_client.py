@@ -6,8 +6,8 @@ import pytest
 
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload
 from benchmarks.promise_check.raw_client import RawClient
-from fedlap.operations.changes import create_cluster
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.changes import create_cluster
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.transport.config import write_access_profile
 
 UPDATE = Upload(1, "ticket", "0" * 64, b"payload")

@@ -3,7 +3,7 @@ import tomllib
 import msgspec
 import pytest
 
-from fedlap.operations.job_file import load_job_file
+from fedlap.operations.job_control.job_file import load_job_file
 from fedlap.protocol.eligibility import Eligibility, describe_eligibility, is_eligible
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError

@@ -5,8 +5,8 @@ import json
 import numpy as np
 import pytest
 
-from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
-from fedlap.aggregation.noise import generate_noise
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.rehearsal import cohort_mean

@@ -8,8 +8,8 @@ import pytest
 from aiohttp import web
 from prometheus_client import CollectorRegistry
 
-from fedlap.operations.changes import renew_credentials, replace_node
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.changes import renew_credentials, replace_node
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.messages import REPLICA_PATH, Query
 from fedlap.replication.network import HttpNetwork

@@ -11,7 +11,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError
 from fedlap.replication.lineage import create_restored_lineage

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedlap import failpoints
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
 from fedlap.replication import state_files

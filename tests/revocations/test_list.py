@@ -15,9 +15,9 @@ from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.key_holder.server import run_key_holder
 from fedlap.operations import create_backup, open_operator_client, replace_node, restore_backup
-from fedlap.operations.credential_upgrade import upgrade_credentials
+from fedlap.operations.cluster.credential_upgrade import upgrade_credentials
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.errors import ConflictError, FedlapError, UnauthenticatedError
 from fedlap.protocol.log import Log
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record, write_record

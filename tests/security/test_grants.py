@@ -8,9 +8,13 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.operations import changes
-from fedlap.operations.key_holders import PolicyOptions, connect_key_holders, create_separate_key_holders
-from fedlap.operations.provisioning import ProfileIssuer, get_node_directory, load_authority
+from fedlap.operations.cluster import changes
+from fedlap.operations.cluster.provisioning import ProfileIssuer, get_node_directory, load_authority
+from fedlap.operations.custody.key_holders import (
+    PolicyOptions,
+    connect_key_holders,
+    create_separate_key_holders,
+)
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.runtime.node import open_node
 from fedlap.storage.toml_files import write_toml_file

@@ -7,9 +7,9 @@ import tomllib
 
 import pytest
 
-from fedlap.operations.changes import replace_node
-from fedlap.operations.credential_upgrade import list_credential_changes, upgrade_credentials
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.changes import replace_node
+from fedlap.operations.cluster.credential_upgrade import list_credential_changes, upgrade_credentials
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import UnauthenticatedError
 from fedlap.runtime.node import open_node
 from fedlap.security.tokens import bind_token

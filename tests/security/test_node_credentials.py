@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from aiohttp import web
 
-from fedlap.operations.credential_upgrade import upgrade_credentials
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.credential_upgrade import upgrade_credentials
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes

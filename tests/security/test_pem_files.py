@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat
 
-from fedlap.operations import changes
-from fedlap.operations.provisioning import get_node_directory, load_authority
+from fedlap.operations.cluster import changes
+from fedlap.operations.cluster.provisioning import get_node_directory, load_authority
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.runtime.node import open_node
 from fedlap.security.signing_keys import create_signing_key

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from fedlap.operations.provisioning import load_authority
+from fedlap.operations.cluster.provisioning import load_authority
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.simulation.history import AssignmentReceived
 from fedlap.simulation.history_files import History, HistoryWriter

@@ -5,7 +5,7 @@ import stat
 
 import pytest
 
-from fedlap.operations.changes import create_cluster, renew_credentials
+from fedlap.operations.cluster.changes import create_cluster, renew_credentials
 from fedlap.storage.toml_files import write_toml_file, write_toml_files
 from tests.support.syncs import record_synced_inodes
 

@@ -15,10 +15,10 @@ import numpy as np
 from aiohttp import web
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.job_plan import plan_job
-from fedlap.aggregation.partial_sums import add_encoded_sums, generate_pad
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, generate_pad
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.aggregator.server import run_aggregator
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
@@ -26,7 +26,7 @@ from fedlap.codec.patch import encode_patch
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import UpdateHeader, encode_update, parse_header
 from fedlap.coordinator.key_registration import register_job
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol import seal_messages as seals
 from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, Announcement

@@ -11,9 +11,13 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from fedlap.operations.cluster.processes import NodeProcesses
+from fedlap.operations.cluster.provisioning import (
+    create_access_profile,
+    get_node_directory,
+    initialise_cluster,
+)
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, initialise_cluster
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.runtime.config import PeerConfig, update_node_settings

@@ -14,8 +14,8 @@ from fedlap.aggregator.server import run_aggregator
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.coordinator.server import run_coordinator
 from fedlap.key_holder.server import ENDPOINTS, run_key_holder
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission
 from fedlap.protocol.privacy import PrivacyPolicy

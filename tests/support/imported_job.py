@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.codec.grid import add_grid
 from fedlap.codec.stripes import get_block_values
 from fedlap.coordinator.commit.version_builder import RevisionWriter, SourceRange

@@ -5,14 +5,14 @@ import secrets
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.allowance import Allowance
-from fedlap.aggregation.envelope import certify_envelope_key, open_envelope
-from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
-from fedlap.aggregation.planning import add_masking
-from fedlap.aggregation.range_check import RangeSampler
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.masking.envelope import certify_envelope_key, open_envelope
+from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
+from fedlap.aggregation.masking.range_check import RangeSampler
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor

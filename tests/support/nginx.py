@@ -14,7 +14,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedlap.operations.provisioning import get_node_directory, load_authority, load_topology
+from fedlap.operations.cluster.provisioning import get_node_directory, load_authority, load_topology
 from fedlap.protocol.cdn import DEFAULT_LIFETIME_SECONDS, CdnCommand
 from fedlap.security.certificates import issue_certificate
 from fedlap.security.signing_keys import KeyPair

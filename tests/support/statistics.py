@@ -5,9 +5,14 @@ import functools
 import numpy as np
 from cryptography.hazmat.primitives import serialization
 
-from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
-from fedlap.aggregation.noise import generate_noise
-from fedlap.aggregation.statistics import FIELD_COUNT, SET_WORD_COUNT, decode_statistics, encode_statistics
+from fedlap.aggregation.evaluation.statistics import (
+    FIELD_COUNT,
+    SET_WORD_COUNT,
+    decode_statistics,
+    encode_statistics,
+)
+from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM
+from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.coordinator.feedback.quality import add_statistics
 from fedlap.protocol.evaluation import get_reported_evaluation
 from fedlap.protocol.statistics import ClientStatistics

@@ -16,7 +16,7 @@ from transformers.models.llama.modeling_llama import LlamaMLP
 
 from fedlap.client.trainer import ModelLoadError
 from fedlap.model.provenance import verify_export
-from fedlap.operations.job_file import validate_job_file
+from fedlap.operations.job_control.job_file import validate_job_file
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.training.chats.files import read_chats
 from fedlap.training.encoding.tokenizer import load_tokenizer

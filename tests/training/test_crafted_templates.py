@@ -15,7 +15,7 @@ import pytest
 from fedlap.client import events
 from fedlap.client.runner import serve_client
 from fedlap.client.trainer import CallCancelledError
-from fedlap.operations.jobs import submit_job_file
+from fedlap.operations.job_control.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.chats.files import read_chats
 from fedlap.training.pytorch.causal_model import load_encoder

@@ -18,7 +18,7 @@ from typer.testing import CliRunner
 from fedlap.cli.main import app
 from fedlap.client.events import UpdateEncoded
 from fedlap.client.runner import serve_client
-from fedlap.operations.job_file import load_job_file
+from fedlap.operations.job_control.job_file import load_job_file
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import InvalidInputError, NotFoundError
 from fedlap.transport.config import write_access_profile

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.client.store.checked_files import encode_with_checksum
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.client.runner import serve_client
-from fedlap.operations.jobs import submit_job_file
+from fedlap.operations.job_control.jobs import submit_job_file
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import create_checkpoint, create_tokenizer, write_chats

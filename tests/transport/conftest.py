@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from fedlap.operations.provisioning import get_node_directory, load_authority
+from fedlap.operations.cluster.provisioning import get_node_directory, load_authority
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.server import serve_routes
 from fedlap.transport.http_client import HttpClient, create_client_context

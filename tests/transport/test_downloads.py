@@ -3,8 +3,8 @@ import random
 import pytest
 from aiohttp import web
 
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import create_access_profile
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.storage.blobs import BlobStore

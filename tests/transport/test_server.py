@@ -6,7 +6,7 @@ import logging
 import pytest
 from aiohttp import web
 
-from fedlap.operations.provisioning import load_authority
+from fedlap.operations.cluster.provisioning import load_authority
 from fedlap.protocol import errors
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.runtime.logs import JsonFormatter

@@ -11,7 +11,7 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.model.provenance import verify_export
-from fedlap.operations.jobs import export_job
+from fedlap.operations.job_control.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn
 from fedlap.protocol.errors import UnauthenticatedError

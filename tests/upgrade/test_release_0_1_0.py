@@ -6,7 +6,7 @@ import pytest
 
 from fedlap.client import events
 from fedlap.model.provenance import verify_export
-from fedlap.operations.backup import create_backup, restore_backup
+from fedlap.operations.backups.backup import create_backup, restore_backup
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.transport.config import load_access_profile

@@ -10,8 +10,8 @@ import pytest
 
 from fedlap.client import events
 from fedlap.operations import create_backup, export_job, restore_backup, verify_export
-from fedlap.operations.jobs import validate_continuation
-from fedlap.operations.key_holder_merge import merge_history
+from fedlap.operations.custody.key_holder_merge import merge_history
+from fedlap.operations.job_control.jobs import validate_continuation
 from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference

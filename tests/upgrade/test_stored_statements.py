@@ -5,7 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.planning import (
+from fedlap.aggregation.sizing.planning import (
     BLANK_KEY,
     UNRECORDED_KEYS_WARNING,
     add_masking,
@@ -16,7 +16,7 @@ from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
-from fedlap.operations.export_statements import verify_statement
+from fedlap.operations.exports.export_statements import verify_statement
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import ManifestChain

@@ -13,7 +13,11 @@ import psutil
 import uvloop
 from aiohttp import web
 
-from fedlap.operations.provisioning import create_access_profile, get_node_directory, initialise_cluster
+from fedlap.operations.cluster.provisioning import (
+    create_access_profile,
+    get_node_directory,
+    initialise_cluster,
+)
 from fedlap.runtime.config import PeerConfig, load_node_config
 from fedlap.runtime.node import open_node
 from fedlap.runtime.server import serve_routes

@@ -13,7 +13,7 @@ import socket
 import sys
 import types
 
-from fedlap.aggregation import range_check
+from fedlap.aggregation.masking import range_check
 from fedlap.aggregator import server as aggregator_server
 from fedlap.aggregator.upload import accumulator, rounds, spool
 from fedlap.aggregator.upload import service as uploads

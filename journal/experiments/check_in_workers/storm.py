@@ -18,8 +18,8 @@ import psutil
 from benchmarks.check_ins import measure_load
 from fedlap.client.runner import serve_client
 from fedlap.operations import open_operator_client
-from fedlap.operations.processes import NodeProcesses
-from fedlap.operations.provisioning import create_access_profile
+from fedlap.operations.cluster.processes import NodeProcesses
+from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_tasks, wait_for_status
 from tests.support.cluster import provision_cluster

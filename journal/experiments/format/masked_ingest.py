@@ -10,9 +10,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
-from fedlap.aggregation.range_check import RangeSampler
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.range_check import RangeSampler
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.aggregator.upload.accumulator import create_segments
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload
 from fedlap.codec.stripes import get_block_values
@@ -33,7 +33,7 @@ for stripe_count in (8, 52):
     payload = memoryview(scheme.create_encoder(metadata, os.urandom(32)).encode_update(delta))
     digest = hashlib.sha256(payload).hexdigest()
     if job.format_version >= 5:
-        from fedlap.aggregation.update_hash import hash_update
+        from fedlap.aggregation.schemes.update_hash import hash_update
 
         digest = hash_update(payload).digest
     spool, size, samples = Spool(Path(tempfile.gettempdir()), 0), len(payload), []

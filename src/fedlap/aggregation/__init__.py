@@ -1,8 +1,8 @@
 """How updates become a round's mean: the plain scheme, and the masked one of secure aggregation."""
 
-from fedlap.aggregation.masked import MaskedScheme
-from fedlap.aggregation.plain import PlainScheme
-from fedlap.aggregation.scheme import AggregationScheme
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.plain import PlainScheme
+from fedlap.aggregation.schemes.scheme import AggregationScheme
 from fedlap.protocol.job import JobDescriptor
 
 

@@ -18,7 +18,7 @@ def show_budgets(
     as_json: JsonOption = False,
 ) -> None:
     """Show what is left for new jobs, once those that run have ended."""
-    from fedlap.operations.budgets import get_budgets
+    from fedlap.operations.job_control.budgets import get_budgets
     from fedlap.protocol.encoding import encode_message
 
     budgets = run_operator_call(profile, lambda client: get_budgets(client, periods or ()))

@@ -29,7 +29,7 @@ def enable_cdn(
     """Send clients to a CDN, and print the key that it must verify. An existing key stays."""
     import yarl
 
-    from fedlap.operations.host_names import normalise_url
+    from fedlap.operations.cluster.host_names import normalise_url
 
     url = normalise_url(url)
     if (path := yarl.URL(url).path) != "/":

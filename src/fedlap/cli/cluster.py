@@ -55,9 +55,9 @@ OperatorHoldsKeysOption = Annotated[
 
 def print_nodes(directory: Path) -> None:
     from fedlap.coordinator.problems.sites import find_site_notices
-    from fedlap.operations.addresses import is_loopback_host
-    from fedlap.operations.key_holders import describe_policy
-    from fedlap.operations.provisioning import get_node_directory, is_inside_cluster, list_topologies
+    from fedlap.operations.cluster.addresses import is_loopback_host
+    from fedlap.operations.cluster.provisioning import get_node_directory, is_inside_cluster, list_topologies
+    from fedlap.operations.custody.key_holders import describe_policy
     from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING
 
     for topology in list_topologies(directory):
@@ -106,9 +106,9 @@ def initialise_cluster(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Create the keys, one directory per node, and the operator's access profile."""
-    from fedlap.operations import changes
-    from fedlap.operations.key_holders import PolicyOptions
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, list_topologies
+    from fedlap.operations.cluster import changes
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME, list_topologies
+    from fedlap.operations.custody.key_holders import PolicyOptions
 
     options = PolicyOptions(
         min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
@@ -139,7 +139,7 @@ def initialise_cluster(
 @app.command("up")
 def run_cluster(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
     """Run all nodes of a local cluster until Ctrl-C."""
-    from fedlap.operations.processes import run_local_cluster
+    from fedlap.operations.cluster.processes import run_local_cluster
     from fedlap.runtime.node import run_until_signalled
 
     run_until_signalled(run_local_cluster(cluster, typer.echo))
@@ -148,7 +148,7 @@ def run_cluster(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
 @app.command("status")
 def show_status(profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOption = False) -> None:
     """Show the leader, every node, and each problem with its fix. Exits with status 1 on a problem."""
-    from fedlap.operations.diagnosis import diagnose_cluster, format_report
+    from fedlap.operations.cluster.diagnosis import diagnose_cluster, format_report
     from fedlap.protocol.encoding import encode_message
 
     report = diagnose_cluster(run_operator_call(profile, lambda client: client.get_node_statuses()))
@@ -174,7 +174,7 @@ def replace_node(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Prepare the directory of a replacement for a lost node."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     for number, step in enumerate(
         changes.replace_node(cluster, node_id, address, min_serial=min_serial), start=1
@@ -189,7 +189,7 @@ def add_aggregator(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Prepare the directory of a new aggregator. It joins when it starts, also during a job."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     node_directory = changes.add_aggregator(cluster, address, site)
     typer.echo(f"Copy {node_directory} to its host and start it with `fedlap node DIRECTORY`.")
@@ -202,7 +202,7 @@ def set_site(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Record the site of existing nodes."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     changes.set_site(cluster, site, node_ids)
     typer.echo(REDEPLOY_INSTRUCTION)
@@ -214,7 +214,7 @@ def set_public_url(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Change the address at which clients reach the cluster."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     changes.set_public_url(cluster, public_url or None)
     typer.echo(f"{REDEPLOY_INSTRUCTION} Clients need new profiles.")
@@ -236,8 +236,8 @@ def add_key_holders(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Create key holders for a cluster that has none, or connect it to another organisation's."""
-    from fedlap.operations import key_holders as setup
-    from fedlap.operations import provisioning
+    from fedlap.operations.cluster import provisioning
+    from fedlap.operations.custody import key_holders as setup
 
     options = setup.PolicyOptions(
         min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
@@ -257,7 +257,7 @@ def add_key_holders(
 @app.command("drain")
 def drain_aggregator(node_id: NodeId, profile: ProfileOption = DEFAULT_PROFILE_PATH) -> None:
     """Send no new uploads to an aggregator, and wait until its updates are committed."""
-    from fedlap.operations import drain
+    from fedlap.operations.cluster import drain
 
     run_operator_call(profile, lambda client: drain.drain_aggregator(client, node_id, typer.echo))
 
@@ -276,7 +276,7 @@ def rotate_key(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Replace a signing key without downtime: trust a new key, sign with it, then drop the old one."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     typer.echo(f"{REDEPLOY_INSTRUCTION}\n{changes.rotate_key(cluster, kind, step)}")
 
@@ -284,7 +284,7 @@ def rotate_key(
 @app.command("renew")
 def renew_credentials(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
     """Issue new certificates and tokens to all nodes, and a new operator profile, from the same keys."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     changes.renew_credentials(cluster)
     typer.echo(REDEPLOY_INSTRUCTION)
@@ -307,7 +307,7 @@ def create_backup(
     ] = False,
 ) -> None:
     """Copy all jobs and versions from a coordinator, which may be running."""
-    from fedlap.operations import backup
+    from fedlap.operations.backups import backup
 
     state = backup.create_backup(
         node_directory, backup_directory, includes_unconfirmed=include_unconfirmed, verifies_all=verify
@@ -317,8 +317,8 @@ def create_backup(
 
 def _replace_revoked_operator(node_directory: Path, entries: set[str]) -> None:
     """Keep operator.toml valid under the restored revocation `entries`, or print the command that does."""
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME, has_authority
-    from fedlap.operations.revocation_entries import replace_revoked_operator
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME, has_authority
+    from fedlap.operations.enrolment.revocation_entries import replace_revoked_operator
     from fedlap.protocol.errors import FedlapError
 
     directory = node_directory.absolute().parent.parent
@@ -343,7 +343,7 @@ def restore_backup(
     node_directory: CoordinatorDirectory,
 ) -> None:
     """Restore a backup to one stopped, empty coordinator, after all coordinators have lost their data."""
-    from fedlap.operations import backup
+    from fedlap.operations.backups import backup
 
     state = backup.restore_backup(backup_directory, node_directory)
     typer.echo(f"Restored:\n{backup.format_jobs(state)}")

@@ -28,7 +28,7 @@ def format_table(rows: Sequence[Sequence[str]]) -> str:
 
 
 def _describe_masking(job: JobDescriptor) -> list[tuple[str, str]]:
-    from fedlap.aggregation.planning import describe_privacy
+    from fedlap.aggregation.sizing.planning import describe_privacy
 
     rows = [("privacy", describe_privacy(job))]
     if (masking := job.masking) is None:
@@ -41,7 +41,7 @@ def _describe_masking(job: JobDescriptor) -> list[tuple[str, str]]:
 
 
 def format_eligible_clients(spec: JobSpec, clients: EligibleClients | None) -> str:
-    from fedlap.aggregation.eligible_clients import explain_no_eligible_client
+    from fedlap.aggregation.fleet.eligible_clients import explain_no_eligible_client
 
     if clients is None or not clients.sample_size:
         text = "unknown, because " + ("no client has checked in" if clients else "the cluster did not answer")

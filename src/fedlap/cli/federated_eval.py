@@ -7,7 +7,7 @@ import typer
 
 from fedlap.cli.display import escape_text, open_progress_display
 from fedlap.cli.options import print_result, run_operator_call
-from fedlap.operations.evaluations import GroupEvaluation, evaluate_on_clients
+from fedlap.operations.job_control.evaluations import GroupEvaluation, evaluate_on_clients
 
 
 def _format_groups(groups: Sequence[GroupEvaluation]) -> str:

@@ -59,7 +59,7 @@ def create_issuer(
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Create an issuer. That of key holders issues credentials, and that of a cluster issues tokens."""
-    from fedlap.operations import issuers
+    from fedlap.operations.enrolment import issuers
 
     path = issuers.create_issuer(
         directory, address, **_collect_settings(max_devices, max_devices_per_hour, hours, url)
@@ -77,7 +77,7 @@ def configure_issuer(
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Change the given settings, and renew the issuer's certificate."""
-    from fedlap.operations import issuers
+    from fedlap.operations.enrolment import issuers
 
     issuers.configure_issuer(directory, **_collect_settings(max_devices, max_devices_per_hour, hours, url))
     typer.echo(_REDEPLOY_INSTRUCTION + " Devices need a new bootstrap file." * bool(url))
@@ -102,7 +102,7 @@ def trust_attester(
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Enrol the devices that these roots have certified, or that this service attests."""
-    from fedlap.operations import issuers
+    from fedlap.operations.enrolment import issuers
 
     claims = dict(item.split("=", 1) for item in claim or () if "=" in item)
     if len(claims) < len(claim or ()):
@@ -114,7 +114,7 @@ def trust_attester(
 @app.command("distrust")
 def distrust_attester(name: AttesterName, directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
     """Stop enrolling and renewing the devices of these roots or this service."""
-    from fedlap.operations import issuers
+    from fedlap.operations.enrolment import issuers
 
     issuers.distrust_attester(directory, name)
     typer.echo(_REDEPLOY_INSTRUCTION)
@@ -126,7 +126,7 @@ def write_bootstrap_file(
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Write your part of the file with which every device runs `fedlap client --bootstrap`."""
-    from fedlap.operations import issuers
+    from fedlap.operations.enrolment import issuers
 
     missing_part = issuers.write_bootstrap_file(directory, output).describe_missing_part()
     typer.echo(f"Wrote {output}." + (f" It {missing_part}." if missing_part else ""))
@@ -135,7 +135,7 @@ def write_bootstrap_file(
 @app.command("status")
 def show_status(directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False) -> None:
     """Show the issuer's counts and its problems, which give exit status 1."""
-    from fedlap.operations import issuers
+    from fedlap.operations.enrolment import issuers
     from fedlap.protocol.encoding import encode_message
 
     status = asyncio.run(issuers.get_issuer_status(directory))
@@ -167,8 +167,8 @@ def revoke_devices(
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Stop the renewals of devices, permanently."""
-    from fedlap.operations import issuers
-    from fedlap.operations.client_lists import read_client_ids
+    from fedlap.operations.enrolment import issuers
+    from fedlap.operations.enrolment.client_lists import read_client_ids
 
     if (client_id is None) == (devices is None):
         raise typer.BadParameter("give either a CLIENT_ID or --devices FILE")

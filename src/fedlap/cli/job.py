@@ -37,11 +37,11 @@ def validate_job(
     """Check a job file and its model, and show what would run under the cluster's or an assumed policy."""
     import asyncio
 
-    from fedlap.aggregation.eligible_clients import require_eligible_clients
+    from fedlap.aggregation.fleet.eligible_clients import require_eligible_clients
     from fedlap.cli.display import format_descriptor, format_eligible_clients
-    from fedlap.operations.job_file import choose_default_policy, load_job_file, validate_job_file
-    from fedlap.operations.jobs import validate_continuation, validate_evaluation
-    from fedlap.operations.key_holders import CLUSTER_POLICY_SOURCE, describe_policy, find_policy
+    from fedlap.operations.custody.key_holders import CLUSTER_POLICY_SOURCE, describe_policy, find_policy
+    from fedlap.operations.job_control.job_file import choose_default_policy, load_job_file, validate_job_file
+    from fedlap.operations.job_control.jobs import validate_continuation, validate_evaluation
 
     spec, _ = load_job_file(job_file)
     found = None if origin else asyncio.run(find_policy(profile, spec.eligibility, spec.periods))
@@ -86,7 +86,7 @@ def submit_job(
 ) -> None:
     """Import the model, start the job and print its id. What it protects goes to standard error."""
     from fedlap.cli.display import escape_text, open_progress_display
-    from fedlap.operations.jobs import submit_job_file
+    from fedlap.operations.job_control.jobs import submit_job_file
 
     with open_progress_display() as display:
         status = run_operator_call(
@@ -203,7 +203,8 @@ def export_job(
 ) -> None:
     """Write a version as a directory that Transformers loads or a file for llama.cpp, with its provenance."""
     from fedlap.cli.display import open_progress_display
-    from fedlap.operations import gguf_export, jobs
+    from fedlap.operations.exports import gguf_export
+    from fedlap.operations.job_control import jobs
 
     needs_gguf = delta or matrix_type is not None
     is_gguf = output_format == "gguf" if output_format else needs_gguf or output.suffix.lower() == ".gguf"

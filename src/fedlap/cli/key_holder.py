@@ -34,8 +34,8 @@ _REDEPLOY_INSTRUCTION = "Copy each key holder's directory to its host and restar
 
 def _reject_cluster_directory(directory: Path) -> Path:
     """Its operator profile is that of the coordinators, which accept some of the same requests."""
-    from fedlap.operations.key_holders import load_policy
-    from fedlap.operations.provisioning import has_topology
+    from fedlap.operations.cluster.provisioning import has_topology
+    from fedlap.operations.custody.key_holders import load_policy
 
     if has_topology(directory):
         load_policy(directory)
@@ -57,8 +57,8 @@ def _synchronise_registry(directory: Path) -> None:
     """Record the leader's revocations in `directory`, and send it the resulting enrolled count."""
     import asyncio
 
-    from fedlap.operations.enrolment_report import record_missing_revocations
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.enrolment.enrolment_report import record_missing_revocations
     from fedlap.protocol.errors import FedlapError
 
     try:
@@ -86,7 +86,7 @@ def initialise_key_holders(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Create key holders apart from any cluster, as another team or organisation does."""
-    from fedlap.operations.key_holders import PolicyOptions, create_separate_key_holders
+    from fedlap.operations.custody.key_holders import PolicyOptions, create_separate_key_holders
 
     options = PolicyOptions(
         min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
@@ -106,7 +106,7 @@ def write_grant(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Write the file with which a cluster's operator runs `cluster add-key-holders --grant`."""
-    from fedlap.operations import key_holders
+    from fedlap.operations.custody import key_holders
 
     entry = key_holders.write_grant(
         directory, output, replaces_earlier=replaces_earlier, min_serial=min_serial
@@ -135,8 +135,8 @@ def enrol_devices(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Give clients the policy, the public key and a credential."""
-    from fedlap.operations.client_lists import read_client_ids
-    from fedlap.operations.key_holders import enrol_profiles, write_enrolments
+    from fedlap.operations.custody.key_holders import enrol_profiles, write_enrolments
+    from fedlap.operations.enrolment.client_lists import read_client_ids
 
     if devices and output and not profiles:
         write_enrolments(directory, client_ids := read_client_ids(devices), output, days * 86_400)
@@ -163,7 +163,7 @@ def set_policy(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Change the given parts of the policy. A client follows it once it is enrolled again."""
-    from fedlap.operations.key_holders import PolicyOptions, change_policy, describe_policy
+    from fedlap.operations.custody.key_holders import PolicyOptions, change_policy, describe_policy
 
     options = PolicyOptions(
         min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
@@ -176,8 +176,8 @@ def set_policy(
 @app.command("status")
 def show_status(directory: DirectoryOption = _DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
     """Show the key holders and their problems, which give exit status 1. Sends them the enrolled count."""
-    from fedlap.operations.diagnosis import diagnose_cluster, format_report
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.cluster.diagnosis import diagnose_cluster, format_report
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
     from fedlap.protocol.encoding import encode_message
 
     statuses = run_operator_call(
@@ -202,8 +202,8 @@ def revoke_credential(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Refuse a client's credential, or a token of the key holders, permanently."""
-    from fedlap.operations.enrolment_registry import is_credential_recorded
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.enrolment.enrolment_registry import is_credential_recorded
     from fedlap.security.machines import parse_machine_id, reject_ineffective_entry
 
     entries, description = list_revocation_entries(entry, devices)
@@ -227,7 +227,7 @@ def revoke_credential(
 @app.command("jobs")
 def list_jobs(directory: DirectoryOption = _DEFAULT_DIRECTORY) -> None:
     """List the jobs whose keys the key holders have."""
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
 
     keys = run_operator_call(
         directory / OPERATOR_PROFILE_NAME, lambda client: client.list_job_keys(), _DIRECTORY_HINT
@@ -243,7 +243,7 @@ def end_job(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Delete the key and the seeds of a job whose cluster is gone. The job can never continue."""
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
 
     run_operator_call(
         directory / OPERATOR_PROFILE_NAME,
@@ -263,8 +263,8 @@ def merge_history(
     """Add the costs and revocations of another history, such as that of a start without the volumes."""
     import asyncio
 
-    from fedlap.operations import key_holder_merge
-    from fedlap.operations.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.custody import key_holder_merge
 
     profile_path = directory / OPERATOR_PROFILE_NAME
     if profile_path.exists() and (
@@ -292,7 +292,7 @@ def rotate_key(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Replace a signing key without downtime. Envelope keys need no rotation: each job has its own."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     typer.echo(f"{_REDEPLOY_INSTRUCTION}\n{changes.rotate_key(directory, kind, step)}")
 

@@ -19,7 +19,7 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.wording import format_count
 
 if TYPE_CHECKING:
-    from fedlap.operations.verification import Verification
+    from fedlap.operations.exports.verification import Verification
     from fedlap.training.evaluation.models import Evaluation
 
 AuthorityOption = Annotated[
@@ -68,7 +68,7 @@ def verify_model(
     as_json: JsonOption = False,
 ) -> None:
     """Check an export against its job's whole manifest chain and its signature, offline."""
-    from fedlap.operations.verification import verify_export
+    from fedlap.operations.exports.verification import verify_export
 
     trusted_authorities = None if authority is None else authority.read_text(errors="replace")
     print_result(verify_export(export, trusted_authorities, received), _format_verification, as_json)
@@ -86,7 +86,7 @@ def apply_delta(
     as_json: JsonOption = False,
 ) -> None:
     """Verify a delta, and write the bytes of `job export --format gguf` from it and its base, offline."""
-    from fedlap.operations import gguf_export
+    from fedlap.operations.exports import gguf_export
 
     trusted_authorities = None if authority is None else authority.read_text(errors="replace")
     print_result(
@@ -159,7 +159,7 @@ def _locate_model(model: str, profile: Path) -> Path:
 
 def _choose_baseline(directories: dict[str, Path]) -> str | None:
     """Return the first candidate: version 0 for a job reference, or a directory that no job has trained."""
-    from fedlap.operations.job_file import parse_version_reference
+    from fedlap.operations.job_control.job_file import parse_version_reference
     from fedlap.training.evaluation.models import is_trained_export
 
     for model, directory in directories.items():
@@ -236,7 +236,7 @@ def evaluate_models(
         raise typer.BadParameter("--by, --clients, --epsilon, --period and --fail-if-worse need --federated")
     from fedlap.cli.display import open_progress_display
     from fedlap.model.gguf.checkpoint import convert_to_directory
-    from fedlap.operations.jobs import fetch_models
+    from fedlap.operations.job_control.jobs import fetch_models
     from fedlap.storage.scratch import open_scratch_directory
 
     require_extra("train", "transformers")

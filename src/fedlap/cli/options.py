@@ -105,7 +105,7 @@ def run_operator_call(
 
 def list_revocation_entries(entry: str | None, devices: Path | None) -> tuple[list[str], str]:
     """Return the entries of a `revoke` command, and their description."""
-    from fedlap.operations.client_lists import read_client_ids
+    from fedlap.operations.enrolment.client_lists import read_client_ids
 
     if entry is not None and devices is None:
         return [entry], entry
@@ -130,8 +130,8 @@ def report_replaced_operator(profile_path: Path, subject: str) -> None:
 
 def send_enrolled_count(directory: Path) -> None:
     """Tell the key holders of `directory`, if it exists, how many clients they have enrolled."""
-    from fedlap.operations import provisioning
-    from fedlap.operations.enrolment_report import UNSENT_COUNT_WARNING
+    from fedlap.operations.cluster import provisioning
+    from fedlap.operations.enrolment.enrolment_report import UNSENT_COUNT_WARNING
 
     if not provisioning.send_enrolled_count(directory):
         typer.echo(UNSENT_COUNT_WARNING, err=True)

@@ -43,9 +43,9 @@ def issue_token(
 
     With --devices, print each client id and its token's id as CSV.
     """
-    from fedlap.operations.client_lists import read_client_ids
-    from fedlap.operations.device_profiles import write_device_profiles
-    from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, create_access_profile
+    from fedlap.operations.cluster.provisioning import KEY_HOLDER_DIRECTORY_NAME, create_access_profile
+    from fedlap.operations.enrolment.client_lists import read_client_ids
+    from fedlap.operations.enrolment.device_profiles import write_device_profiles
     from fedlap.security.tokens import read_unverified_claims
     from fedlap.transport.config import write_access_profile
 
@@ -102,7 +102,7 @@ def trust_issuer(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Accept client tokens that your own issuer signs."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     changes.trust_issuer(cluster, name, public_key, audience, issuer=issuer, allow_operators=allow_operators)
     typer.echo(REDEPLOY_INSTRUCTION)
@@ -111,7 +111,7 @@ def trust_issuer(
 @app.command("distrust")
 def distrust_issuer(name: IssuerName, cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
     """Stop accepting the tokens of an issuer."""
-    from fedlap.operations import changes
+    from fedlap.operations.cluster import changes
 
     changes.distrust_issuer(cluster, name)
     typer.echo(REDEPLOY_INSTRUCTION)

@@ -8,7 +8,7 @@ import typer
 from fedlap.cli.options import JsonOption, print_result
 
 if TYPE_CHECKING:
-    from fedlap.operations.upgrade import UpgradeReport
+    from fedlap.operations.cluster.upgrade import UpgradeReport
 
 
 def upgrade_directory(
@@ -19,7 +19,7 @@ def upgrade_directory(
     as_json: JsonOption = False,
 ) -> None:
     """Convert a directory of any earlier release. Exits with status 1 if it still needs an upgrade."""
-    from fedlap.operations import upgrade
+    from fedlap.operations.cluster import upgrade
 
     def format_report(report: "UpgradeReport") -> str:
         verdict = f"{directory} {'is up to date' if report.is_current else 'needs an upgrade'}."

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedlap.cli.display import format_headline, open_progress_display
-from fedlap.operations import jobs
+from fedlap.operations.job_control import jobs
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError

@@ -9,8 +9,8 @@ from collections.abc import Callable
 import aiohttp
 import numpy as np
 
-from fedlap.aggregation.masked import MaskedScheme
-from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.client.access import TokenSource
 from fedlap.client.compute.payload import encode_payload
 from fedlap.client.device import DeviceDescription

@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
-from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH, RecordPosition
 from fedlap.protocol.encoding import Count, Digest, Message
@@ -120,7 +120,7 @@ class StoredJob:
 
 
 class JobCharges(Message, frozen=True):
-    """What the client has spent in one job with a guarantee. aggregation/accounting.py defines the cost."""
+    """What the client has spent in one private job. See aggregation/privacy/accounting.py."""
 
     account: str
     cost: float = 0.0

@@ -49,7 +49,7 @@ class UpdateHeader:
     round: int = 1
     """Distinguishes rounds 1 and 2, which may share a base."""
     statistics: bytes = bytes(STATISTICS_SIZE_BYTES)
-    """The words of aggregation/statistics.py as int8, then zeros."""
+    """The words of aggregation/evaluation/statistics.py as int8, then zeros."""
 
 
 def compute_chunk_size(parameter_count: int, bits: int) -> int:

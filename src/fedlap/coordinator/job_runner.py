@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from fedlap import failpoints
-from fedlap.aggregation.masked import count_released_stripes
+from fedlap.aggregation.masking.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool, IncompleteRound
 from fedlap.coordinator.aggregators.routing import MAX_ROUTED_COHORT_SIZE, choose_weights

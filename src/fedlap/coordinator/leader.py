@@ -5,7 +5,7 @@ import functools
 import itertools
 from collections.abc import Callable
 
-from fedlap.aggregation.eligible_clients import count_eligible_clients, explain_no_eligible_client
+from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients, explain_no_eligible_client
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry

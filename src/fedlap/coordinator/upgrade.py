@@ -4,7 +4,7 @@ import secrets
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.coordinator.state.store import StateStore

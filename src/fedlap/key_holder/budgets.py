@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from fedlap.aggregation.accounting import compute_max_cost, compute_round_cost
-from fedlap.aggregation.allowance import Allowance
-from fedlap.aggregation.cost_quantiles import summarise_costs
+from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_round_cost
+from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.aggregation.privacy.cost_quantiles import summarise_costs
 from fedlap.key_holder.charge_runs import Charges
 from fedlap.key_holder.cost_ledger import BlobReader, LedgerReader
 from fedlap.key_holder.ledger_entries import RoundKey, Spending, sum_costs

@@ -4,10 +4,10 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from fedlap.aggregation.envelope import EnvelopeContent, open_envelope
-from fedlap.aggregation.evaluation_sets import compute_set_index
-from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.range_check import MaskSample, sample_mask
+from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
+from fedlap.aggregation.masking.envelope import EnvelopeContent, open_envelope
+from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.range_check import MaskSample, sample_mask
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.state import JobKeyRecord

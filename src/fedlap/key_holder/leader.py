@@ -13,9 +13,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
-from fedlap.aggregation.envelope import certify_envelope_key
-from fedlap.aggregation.masked import MaskedScheme
-from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.masking.envelope import certify_envelope_key
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.codec.ring import Words
 from fedlap.key_holder.charge_runs import Charges, parse_charges
 from fedlap.key_holder.cost_ledger import PIN_SECONDS, EntryBatch

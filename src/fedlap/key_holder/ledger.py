@@ -7,7 +7,7 @@ from collections.abc import Container, Iterable, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from fedlap.aggregation.masked_format import MaskedHeader
+from fedlap.aggregation.masking.masked_format import MaskedHeader
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor

@@ -7,10 +7,10 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
-from fedlap.aggregation.evaluation_sets import list_withheld_sums
-from fedlap.aggregation.keystream import generate_words
-from fedlap.aggregation.masked_format import BLINDING_WORD_COUNT, count_summed_words
-from fedlap.aggregation.noise import generate_noise
+from fedlap.aggregation.evaluation.evaluation_sets import list_withheld_sums
+from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, count_summed_words
+from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.codec.ring import Words, add_words, get_word_dtype
 from fedlap.protocol.job import JobDescriptor
 

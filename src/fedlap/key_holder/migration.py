@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from fedlap.aggregation.accounting import add_round, compute_job_cost
+from fedlap.aggregation.privacy.accounting import add_round, compute_job_cost
 from fedlap.key_holder.charge_runs import CHUNK_ROW_COUNT, Charges, create_charges, join_charges
 from fedlap.key_holder.cost_ledger import BlobReader, EntryBatch
 from fedlap.protocol.encoding import decode_message

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from fedlap.aggregation.masked_format import FIRST_STATISTICS_SUM, compute_check_digest
+from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, compute_check_digest
 from fedlap.codec.ring import Words
 from fedlap.key_holder.ledger import CheckedEnvelope, list_masks
 from fedlap.key_holder.mask_sums import SEGMENT_SIZE, Mask, MaskSegment, create_segments

@@ -7,8 +7,8 @@ from typing import Final, Literal
 import msgspec
 from msgspec.structs import replace
 
-from fedlap.aggregation.keystream import derive_seed
-from fedlap.aggregation.noise import list_draw_rounds
+from fedlap.aggregation.masking.keystream import derive_seed
+from fedlap.aggregation.privacy.noise import list_draw_rounds
 from fedlap.key_holder.ledger_entries import RoundKey
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError

@@ -7,8 +7,8 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.masked import MaskedScheme
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.failpoints import reach_step
 from fedlap.key_holder.budgets import Budgets
 from fedlap.key_holder.cost_ledger import CostLedger, EntryBatch, create_batch

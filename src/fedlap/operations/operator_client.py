@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
-from fedlap.operations.blob_upload import BlobUploader
-from fedlap.operations.enrolment_registry import record_revocation
+from fedlap.operations.enrolment.enrolment_registry import record_revocation
+from fedlap.operations.job_control.blob_upload import BlobUploader
 from fedlap.protocol import key_holder_messages as key_api
 from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol import operator_messages as api

@@ -22,7 +22,7 @@ def _upgrade_credentials(config: NodeConfig) -> None:
     paths = [config.credentials_path, *(root / "authority.toml" for root in roots)]
     try:
         if not all(has_current_format(path) for path in paths if os.access(path, os.R_OK)):
-            from fedlap.operations.upgrade import upgrade_before_start
+            from fedlap.operations.cluster.upgrade import upgrade_before_start
 
             upgrade_before_start(config.directory)
     except (FedlapError, OSError) as error:  # The node's own credentials may be current.

@@ -1,4 +1,4 @@
-"""The stored and wire form of aggregation/fleet_sample.py, and the estimates from it."""
+"""The stored and wire form of aggregation/fleet/fleet_sample.py, and the estimates from it."""
 
 import msgspec
 

@@ -118,11 +118,11 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     covers_origin: bool = True
     """False if the model has training that `account` does not record, so that no epsilon holds for it all."""
     noise_correlation: Annotated[float, msgspec.Meta(ge=0, le=0.99)] = 0.0
-    """The share of a pass's noise that the block's next pass cancels. See aggregation/noise.py."""
+    """The share of a pass's noise that the block's next pass cancels. See aggregation/privacy/noise.py."""
     statistics_share: Annotated[float, msgspec.Meta(ge=1e-3, le=0.99)] = 0.5
     """The statistics' part of the cost of an update with the full norm, in a new block."""
     budget_per_round: Annotated[float, msgspec.Meta(ge=1e-12, le=1e4)] = 1.0
-    """A client takes part in one round per this much of its budget. See aggregation/allowance.py."""
+    """A client takes part in one round per this much of its budget. See aggregation/privacy/allowance.py."""
     spending_exponent: Annotated[float, msgspec.Meta(ge=1, le=100)] = 1.0
     """With 1, all rounds of a client cost the same. With more, its first ones get larger norms."""
     mean_norm: Annotated[float, msgspec.Meta(ge=1e-3, le=1)] = 1.0
@@ -178,7 +178,7 @@ class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
     """A further factor for tensors of fewer than two dimensions, such as norm weights."""
     guarantee: FormalGuarantee | None = None
     evaluation_set_count: Literal[1, 3] = 1
-    """The disjoint sets of clients whose statistics are summed apart. See aggregation/evaluation_sets.py."""
+    """The disjoint sets of clients whose statistics are summed apart. See aggregation/evaluation."""
     gain_clip: _Positive = MAX_GAIN_CLIP
     """Limit on a client's loss difference in a "total" evaluation, in nats."""
     operator_holds_keys: bool = False

@@ -11,7 +11,7 @@ from fedlap.protocol.evaluation import Evaluation
 
 @dataclass(frozen=True, kw_only=True)
 class ClientStatistics:
-    """The values are raw: aggregation/statistics.py clips them."""
+    """The values are raw: aggregation/evaluation/statistics.py clips them."""
 
     train_loss: float | None = None
     """None if the trainer reports none. NaN or infinity reports a round that diverged."""
@@ -26,7 +26,7 @@ class ClientStatistics:
 
 
 class StatisticsFields(NamedTuple):
-    """One number per field. A client's are from -1 to 1, and aggregation/statistics.py defines the scales."""
+    """One number per field. A client's are from -1 to 1. See aggregation/evaluation/statistics.py."""
 
     client_count: float = 0
     train_count: float = 0

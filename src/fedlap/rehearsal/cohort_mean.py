@@ -7,13 +7,13 @@ from statistics import fmean
 import numpy as np
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masked import MaskedScheme
-from fedlap.aggregation.masked_format import FIRST_VALUE_SUM
-from fedlap.aggregation.noise import generate_noise
-from fedlap.aggregation.plain import PlainScheme
-from fedlap.aggregation.range_candidates import MEAN_SAMPLES_PER_SUM
-from fedlap.aggregation.range_check import compute_max_sum_rms
-from fedlap.aggregation.scheme import Sums, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.masking.range_candidates import MEAN_SAMPLES_PER_SUM
+from fedlap.aggregation.masking.range_check import compute_max_sum_rms
+from fedlap.aggregation.privacy.noise import generate_noise
+from fedlap.aggregation.schemes.plain import PlainScheme
+from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.codec.kernels import Floats
 from fedlap.codec.ring import centre_words
 from fedlap.codec.stripes import get_block_values

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.job_plan import plan_job
-from fedlap.aggregation.planning import BLANK_KEY
+from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.aggregation.sizing.planning import BLANK_KEY
 from fedlap.client.trainer import BlockBits
 from fedlap.codec.grid import add_grid, get_block_grid, get_trained_grid, round_to_revision
 from fedlap.codec.kernels import Floats
@@ -15,7 +15,7 @@ from fedlap.codec.master import advance_master, create_first_master
 from fedlap.codec.patch import encode_patch
 from fedlap.codec.stripes import get_block_values
 from fedlap.model.importer import import_checkpoint
-from fedlap.operations.job_file import UNSUBMITTED_JOB_ID, choose_default_policy
+from fedlap.operations.job_control.job_file import UNSUBMITTED_JOB_ID, choose_default_policy
 from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.layout import ModelLayout
 from fedlap.storage.blobs import BlobStore

@@ -10,11 +10,11 @@ from typing import Any
 
 import numpy as np
 
-from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.client.trainer import ModelLoadError
 from fedlap.codec.kernels import Floats
-from fedlap.operations.job_file import load_job_file, require_model
-from fedlap.operations.jobs import ReportProgress, ignore_progress
+from fedlap.operations.job_control.job_file import load_job_file, require_model
+from fedlap.operations.job_control.jobs import ReportProgress, ignore_progress
 from fedlap.operations.os_errors import wrap_os_errors
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor

@@ -10,8 +10,8 @@ import socket
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from fedlap.operations.addresses import create_peers, parse_sites
-from fedlap.operations.provisioning import get_node_directory, initialise_cluster
+from fedlap.operations.cluster.addresses import create_peers, parse_sites
+from fedlap.operations.cluster.provisioning import get_node_directory, initialise_cluster
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.runtime.config import PeerConfig, update_node_settings

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from fedlap.coordinator.scheduling.planner import compute_first_cohort_size
-from fedlap.operations.jobs import export_job
+from fedlap.operations.job_control.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor

@@ -5,7 +5,7 @@ import logging
 import time
 from pathlib import Path
 
-from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.fleet_messages import FleetSnapshot

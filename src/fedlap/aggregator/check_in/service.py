@@ -8,7 +8,7 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.aggregator.check_in.final_installs import FinalInstalls
 from fedlap.aggregator.check_in.format_gate import FormatGate
 from fedlap.aggregator.check_in.idle_clients import IdleClients

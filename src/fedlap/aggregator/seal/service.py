@@ -16,9 +16,9 @@ import aiohttp
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedlap.aggregation.keystream import SEED_SIZE_BYTES
-from fedlap.aggregation.partial_sums import add_encoded_sums, encode_sums, generate_pad
-from fedlap.aggregation.scheme import Sums
+from fedlap.aggregation.masking.keystream import SEED_SIZE_BYTES
+from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, encode_sums, generate_pad
+from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.seal.tree import choose_children
 from fedlap.aggregator.session import JobSession

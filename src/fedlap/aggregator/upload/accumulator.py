@@ -10,7 +10,7 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fedlap.aggregation.scheme import AggregationScheme, Sums
+from fedlap.aggregation.schemes.scheme import AggregationScheme, Sums
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.spool import SpooledUpload
 from fedlap.protocol.errors import UnavailableError

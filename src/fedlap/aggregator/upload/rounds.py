@@ -12,8 +12,8 @@ from concurrent.futures import Executor
 import numpy as np
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.range_check import RangeSampler
-from fedlap.aggregation.scheme import Sums, UpdateTerms
+from fedlap.aggregation.masking.range_check import RangeSampler
+from fedlap.aggregation.schemes.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import Segment, UploadSet, create_segments, plan_fold
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue

@@ -10,10 +10,10 @@ import time
 from pathlib import Path
 from typing import BinaryIO
 
-from fedlap.aggregation.masked_format import HEADER_SIZE_BYTES
-from fedlap.aggregation.range_check import RangeSampler
-from fedlap.aggregation.scheme import PayloadValidator
-from fedlap.aggregation.update_hash import UpdateHasher
+from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES
+from fedlap.aggregation.masking.range_check import RangeSampler
+from fedlap.aggregation.schemes.scheme import PayloadValidator
+from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.aggregator.upload.checksums import (
     RunChecksums,
     SpoolCorruptionError,

@@ -11,7 +11,7 @@ from dataclasses import astuple
 import numpy as np
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.client.compute.schedule import add_margin
 from fedlap.client.trainer import ModelLoadError, StepTimes
 from fedlap.codec.stripes import get_block_values

@@ -4,8 +4,8 @@ import asyncio
 import secrets
 from dataclasses import dataclass
 
-from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
-from fedlap.aggregation.update_hash import hash_update
+from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.kernels import Floats
 
 

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
 from fedlap.client.events import Event
 from fedlap.client.interfaces import (
     ClientRecord,

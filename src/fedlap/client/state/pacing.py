@@ -4,8 +4,8 @@ import math
 import statistics
 from typing import NamedTuple
 
-from fedlap.aggregation.scheme import AggregationScheme
-from fedlap.aggregation.upload_margin import compute_planned_size
+from fedlap.aggregation.schemes.scheme import AggregationScheme
+from fedlap.aggregation.sizing.upload_margin import compute_planned_size
 from fedlap.protocol.device_messages import LinkRates, PaceReport
 from fedlap.protocol.job import JobDescriptor
 

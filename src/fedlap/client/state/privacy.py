@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.allowance import Allowance
-from fedlap.aggregation.policy import find_policy_violation
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.aggregators.latency import ExchangeLatencies
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
 from fedlap.coordinator.aggregators.outdated_clients import OutdatedClients

@@ -8,7 +8,7 @@ import functools
 import itertools
 from collections import defaultdict
 
-from fedlap.aggregation.accounting import add_round, compute_job_cost, compute_max_cost
+from fedlap.aggregation.privacy.accounting import add_round, compute_job_cost, compute_max_cost
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol import ledger_messages as api

@@ -6,16 +6,16 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.available_budget import (
+from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.available_budget import (
     JobUsage,
     can_finish_job,
     count_absent_clients,
     predict_costs,
     summarise_reports,
 )
-from fedlap.aggregation.cost_quantiles import scale_ranks
-from fedlap.aggregation.eligible_clients import count_eligible_clients
+from fedlap.aggregation.privacy.cost_quantiles import scale_ranks
 from fedlap.coordinator.api.origin_coverage import find_ledger_entries
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.eligible_clients import require_eligible_clients
-from fedlap.aggregation.job_plan import plan_job
-from fedlap.aggregation.planning import describe_privacy
+from fedlap.aggregation.fleet.eligible_clients import require_eligible_clients
+from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.planning_inputs import fetch_eligible_clients, fetch_policy

@@ -10,8 +10,8 @@ import aiohttp
 import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.partial_sums import add_encoded_sums, generate_pad
-from fedlap.aggregation.scheme import Sums
+from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, generate_pad
+from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.coordinator.aggregators.pool import LiveAggregator
 from fedlap.protocol import seal_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message

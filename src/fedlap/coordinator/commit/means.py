@@ -6,10 +6,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedlap.aggregation.masked import MaskedScheme, UnmaskedRound
-from fedlap.aggregation.plain import PlainScheme
-from fedlap.aggregation.scheme import Sums
-from fedlap.aggregation.statistics import SET_WORD_COUNT, decode_statistics
+from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT, decode_statistics
+from fedlap.aggregation.masking.masked import MaskedScheme, UnmaskedRound
+from fedlap.aggregation.schemes.plain import PlainScheme
+from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.codec.kernels import Floats
 from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.failpoints import reach_step

@@ -14,9 +14,9 @@ from collections.abc import Iterator, Mapping, Sequence, Set
 
 import numpy as np
 
-from fedlap.aggregation.masked import MaskedScheme
-from fedlap.aggregation.masked_format import compute_check_digest
-from fedlap.aggregation.scheme import Sums
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked_format import compute_check_digest
+from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import AggregatorError, SealAttempt
 from fedlap.coordinator.commit.gathering import Gathering

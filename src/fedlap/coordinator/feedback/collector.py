@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Sequence
 from statistics import median
 
-from fedlap.aggregation.hash_sample import ClientCounter
+from fedlap.aggregation.fleet.hash_sample import ClientCounter
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RefusalSummary

@@ -8,8 +8,8 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.comparison import estimate_comparison
-from fedlap.aggregation.estimates import MIN_CLIENT_COUNT, PooledStatistics, ShareName
+from fedlap.aggregation.evaluation.comparison import estimate_comparison
+from fedlap.aggregation.evaluation.estimates import MIN_CLIENT_COUNT, PooledStatistics, ShareName
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import LossDetail, RoundSummary
 from fedlap.protocol.statistics import Estimate, Gain, JobQuality, RoundStatistics

@@ -8,8 +8,8 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
-from fedlap.aggregation.budget import USABLE_BUDGET_SHARE
-from fedlap.aggregation.fleet_sample import ClientSample, FleetSample, is_unable_to_train
+from fedlap.aggregation.fleet.fleet_sample import ClientSample, FleetSample, is_unable_to_train
+from fedlap.aggregation.privacy.budget import USABLE_BUDGET_SHARE
 from fedlap.coordinator.state.service_state import Cohort
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor

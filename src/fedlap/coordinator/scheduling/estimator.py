@@ -9,7 +9,7 @@ from statistics import median, median_low
 import numpy as np
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.upload_margin import compute_planned_size
+from fedlap.aggregation.sizing.upload_margin import compute_planned_size
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
 from fedlap.coordinator.scheduling.planner import (
     UNMEASURED_DELIVERY_SHARE,

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence, Set
 from statistics import median
 
-from fedlap.aggregation.fleet_sample import FleetSample
-from fedlap.aggregation.hash_sample import ClientCounter
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.hash_sample import ClientCounter
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient, get_task_end
 from fedlap.coordinator.scheduling.planner import (

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.upload_margin import LARGER_WIDTH_FACTOR
+from fedlap.aggregation.sizing.upload_margin import LARGER_WIDTH_FACTOR
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import MAX_SELECTION_FACTOR, JobDescriptor
 

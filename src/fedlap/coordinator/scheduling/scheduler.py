@@ -10,7 +10,7 @@ from dataclasses import replace
 from statistics import median
 from typing import Literal, NamedTuple
 
-from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.forecast import USEFUL_FIT, Forecast, RoundSpan

@@ -8,7 +8,7 @@ import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from statistics import median
 
-from fedlap.aggregation.tenure import (
+from fedlap.aggregation.sizing.tenure import (
     NEW_CLIENT_CATCH_UP_RATIO,
     RETURNING_CLIENT_CATCH_UP_RATIO,
     compute_tenure,

@@ -4,8 +4,8 @@ import itertools
 import math
 from collections.abc import Sequence
 
-from fedlap.aggregation.estimates import PooledStatistics
-from fedlap.aggregation.masked_format import FULL_TIME_SHARE
+from fedlap.aggregation.evaluation.estimates import PooledStatistics
+from fedlap.aggregation.masking.masked_format import FULL_TIME_SHARE
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.protocol.statistics import Estimate

@@ -6,7 +6,7 @@ Every host follows the same order, and restarts its own servers. Metrics show it
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 
-from fedlap.operations.diagnosis import ClusterReport, list_node_rows
+from fedlap.operations.cluster.diagnosis import ClusterReport, list_node_rows
 from fedlap.simulation.host.job_monitor import JobMonitor
 from fedlap.simulation.scenario.plan import ServerPlan
 

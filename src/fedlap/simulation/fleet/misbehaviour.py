@@ -6,8 +6,13 @@ import math
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 
-from fedlap.aggregation.masked_format import FIRST_VALUE_SUM, PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
-from fedlap.aggregation.update_hash import UpdateHasher
+from fedlap.aggregation.masking.masked_format import (
+    FIRST_VALUE_SUM,
+    PREFIX_SIZE_BYTES,
+    MaskedHeader,
+    get_sum_offset,
+)
+from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.codec.update import HEADER_SIZE_BYTES, encode_header, parse_header
 from fedlap.simulation.history import Defect

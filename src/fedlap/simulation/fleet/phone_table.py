@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.operations.provisioning import ProfileIssuer
+from fedlap.operations.cluster.provisioning import ProfileIssuer
 from fedlap.simulation.fleet.spec import PhoneSpec
 from fedlap.simulation.network.shaping import Link
 from fedlap.simulation.run_directory import RunDirectory

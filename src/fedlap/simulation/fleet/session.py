@@ -13,7 +13,7 @@ from weakref import WeakSet
 
 import msgspec
 
-from fedlap.aggregation.scheme import UpdateEncoder, UpdateMetadata
+from fedlap.aggregation.schemes.scheme import UpdateEncoder, UpdateMetadata
 from fedlap.client import events
 from fedlap.client.client import Client
 from fedlap.client.compute.payload import MemoryPayload

@@ -11,7 +11,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
 
-from fedlap.aggregation.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, UpdatePayload
 from fedlap.client.store.disk_store import DiskStore

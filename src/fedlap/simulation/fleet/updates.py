@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masked_encoder import MaskedEncoder
-from fedlap.aggregation.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata, UpdateTerms
-from fedlap.aggregation.update_hash import UpdateHasher
+from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
+from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.codec.kernels import Floats, Integers
 from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues, get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS

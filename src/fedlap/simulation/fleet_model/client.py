@@ -6,8 +6,8 @@ import random
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, cast
 
-from fedlap.aggregation.accounting import compute_max_cost
-from fedlap.aggregation.allowance import Allowance
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.client.compute.schedule import Schedule
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.state.pacing import Pacer, RoundTimes, StepProgress

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
-from fedlap.aggregation.tuning import estimate_noise_variance
+from fedlap.aggregation.sizing.tuning import estimate_noise_variance
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.simulation.scenario import Fault
 

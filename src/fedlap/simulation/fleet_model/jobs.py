@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.coordinator.scheduling.round_machine import RoundMachine
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.job import JobDescriptor

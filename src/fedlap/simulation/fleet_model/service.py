@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler

@@ -19,8 +19,8 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from fedlap.operations.addresses import is_loopback_host
-from fedlap.operations.provisioning import load_authority
+from fedlap.operations.cluster.addresses import is_loopback_host
+from fedlap.operations.cluster.provisioning import load_authority
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.security.certificates import issue_certificate

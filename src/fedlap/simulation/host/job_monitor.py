@@ -8,7 +8,7 @@ from collections.abc import AsyncGenerator, Mapping
 import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedlap.operations.diagnosis import ClusterReport, diagnose_cluster
+from fedlap.operations.cluster.diagnosis import ClusterReport, diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.protocol.operator_messages import (

@@ -17,8 +17,8 @@ from typing import get_args
 
 import msgspec
 
+from fedlap.operations.cluster.provisioning import KEY_HOLDER_DIRECTORY_NAME, OPERATOR_PROFILE_NAME
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.operations.provisioning import KEY_HOLDER_DIRECTORY_NAME, OPERATOR_PROFILE_NAME
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError
 from fedlap.runtime.node import raise_open_file_limit

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedlap.operations.provisioning import get_node_directory
+from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.runtime.config import update_node_settings
 from fedlap.simulation.host import launcher
 from fedlap.simulation.host.processes import ChildProcess

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from fedlap.operations.provisioning import load_authority
+from fedlap.operations.cluster.provisioning import load_authority
 from fedlap.protocol.errors import FedlapError
 from fedlap.simulation.fleet.spec import (
     READY_LINE,

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.aggregation.planning import BLANK_KEY, add_masking
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.operator_messages import ImportedModel

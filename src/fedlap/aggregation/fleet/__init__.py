@@ -1,0 +1,1 @@
+"""Estimates about the fleet from a sample of fixed size."""

@@ -1,0 +1,169 @@
+"""What the service knows of the clients that have checked in, in constant space. No I/O.
+
+Each aggregator keeps one, and a new leader merges them. See journal/fleet-sample.md.
+"""
+
+import math
+from collections.abc import Container, Mapping
+
+from msgspec.structs import replace
+
+from fedlap.aggregation.fleet.hash_sample import HashSample
+from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.eligibility import Condition, is_eligible
+from fedlap.protocol.fleet_messages import FleetSnapshot, SampledClient, SampleSnapshot
+from fedlap.protocol.periods import Periods
+from fedlap.protocol.privacy import FormalGuarantee
+
+RETENTION_SECONDS = 7 * 86_400.0
+_EXPIRY_INTERVAL_SECONDS = 600.0
+# A job is recent for this long after its latest report.
+_RECENT_JOB_SECONDS = 3600.0
+_MAX_JOB_COUNT = 36
+_MAX_OLD_JOB_COUNT = 4
+
+ClientSample = HashSample[SampledClient]
+
+
+def is_unable_to_train(check_in: CheckIn) -> bool:
+    """A refusal for a spent privacy budget has a budget report, and does not count."""
+    refusal = check_in.refusal
+    is_refused = refusal is not None and (refusal.reason != "policy" or check_in.budget is None)
+    return is_refused or check_in.is_credential_refused or not check_in.has_examples
+
+
+def _merge_client(sample: ClientSample, client: SampledClient) -> None:
+    if (known := sample.values.get(client.client_id)) is not None:
+        earlier, client = (client, known) if known.seen_at > client.seen_at else (known, client)
+        budgets = filter(None, (earlier.first_budget, client.first_budget))
+        client = replace(
+            client,
+            first_versions={
+                job_id: min(version, earlier.first_versions.get(job_id, version))
+                for job_id, version in (earlier.first_versions | client.first_versions).items()
+            },
+            first_budget=max(budgets, key=lambda budget: budget.remaining_cost, default=None),
+        )
+    sample.put_value(client.client_id, client)
+
+
+class FleetSample:
+    def __init__(self) -> None:
+        self.present = ClientSample()
+        """The clients that have checked in within RETENTION_SECONDS."""
+        self.measured: dict[str, ClientSample] = {}
+        """By job: those that have loaded its model and reported a budget, or are unable to.
+
+        They are a small part of a large fleet, so they need a sample of their own.
+        """
+        self.revocations: Container[str] = ()
+        self.revocation_change_count = 0
+        self._next_expiry_at = -math.inf
+        self._recent_jobs: dict[str, tuple[int, float]] = {}
+        """By job with a guarantee, the version and the time of its latest report."""
+
+    def record_report(
+        self,
+        report: ClientReport,
+        job_id: str | None,
+        version: int,
+        now: float,
+        guarantee: FormalGuarantee | None = None,
+        periods: Periods = (),
+    ) -> None:
+        """`guarantee` and the latest `version` are those of `job_id`, which the report is for."""
+        self.discard_expired_clients(now)
+        client_id, check_in = report.client_id, report.check_in
+        is_unable, is_loaded = is_unable_to_train(check_in), check_in.pending_bytes is not None
+        client = SampledClient(client_id, report.token_id, now - report.age_seconds, is_unable=is_unable)
+        if job_id is not None and guarantee is not None:
+            self._recent_jobs[job_id] = version, now
+        if self.present.is_sampled(client_id):
+            was_unable = client_id in self.present.values and self.present.values[client_id].is_unable
+            _merge_client(
+                self.present,
+                replace(
+                    client,
+                    is_unable=is_unable or (was_unable and not is_loaded),
+                    attributes=check_in.attributes,
+                    first_versions={key: number for key, (number, _) in self._recent_jobs.items()},
+                ),
+            )
+        is_measured = is_unable or (check_in.budget is not None and (is_loaded or check_in.refusal))
+        if job_id is not None and is_measured:
+            budget = None if is_unable else check_in.budget
+            if budget and guarantee:
+                cost = compute_max_cost(guarantee.epsilon, guarantee.delta) - budget.remaining_cost
+                client = replace(client, account=guarantee.account, periods=periods, unavailable_cost=cost)
+            _merge_client(self._open_job(job_id), replace(client, budget=budget, first_budget=budget))
+
+    def record_load_failure(self, client_id: str, token_id: str, job_id: str, now: float) -> None:
+        _merge_client(self._open_job(job_id), SampledClient(client_id, token_id, now, is_unable=True))
+
+    def list_eligible_ids(self, eligibility: Mapping[str, Condition]) -> set[str]:
+        return {key for key, item in self.present.values.items() if is_eligible(eligibility, item.attributes)}
+
+    def count_able_clients(self, eligibility: Mapping[str, Condition] | None = None) -> int:
+        client_ids = self.list_eligible_ids(eligibility or {})
+        return self.present.weight * sum(not self.present.values[key].is_unable for key in client_ids)
+
+    def is_revoked(self, client_id: str, token_id: str) -> bool:
+        return f"subject:{client_id}" in self.revocations or f"token:{token_id}" in self.revocations
+
+    def apply_revocations(self, revocations: Container[str], change_count: int) -> None:
+        """`change_count` identifies their content. A client counts again with another token."""
+        if change_count == self.revocation_change_count:
+            return
+        self.revocations, self.revocation_change_count = revocations, change_count
+        for sample in (self.present, *self.measured.values()):
+            items = sample.values.items()
+            sample.values = {key: item for key, item in items if not self.is_revoked(key, item.token_id)}
+
+    def discard_expired_clients(self, now: float) -> None:
+        if now >= self._next_expiry_at:
+            self._next_expiry_at, items = now + _EXPIRY_INTERVAL_SECONDS, self.present.values.items()
+            self.present.values = {key: item for key, item in items if item.seen_at > now - RETENTION_SECONDS}
+            min_time = now - _RECENT_JOB_SECONDS
+            self._recent_jobs = {key: item for key, item in self._recent_jobs.items() if item[1] > min_time}
+            self._limit_jobs(_MAX_OLD_JOB_COUNT, min_time)
+            for client in self.present.values.values():
+                for job_id in client.first_versions.keys() - self._recent_jobs.keys() - self.measured.keys():
+                    del client.first_versions[job_id]
+
+    def create_snapshot(self, now: float) -> FleetSnapshot:
+        def copy_sample(sample: ClientSample) -> SampleSnapshot:
+            clients = (replace(item, seen_at=item.seen_at - now) for item in sample.values.values())
+            return SampleSnapshot(tuple(clients), sample.bit_count)
+
+        measured = {job_id: copy_sample(sample) for job_id, sample in self.measured.items()}
+        return FleetSnapshot(copy_sample(self.present), measured)
+
+    def merge_snapshot(self, snapshot: FleetSnapshot, now: float) -> None:
+        for job_id, part in ((None, snapshot.present), *snapshot.measured.items()):
+            sample = self.present if job_id is None else self.measured.setdefault(job_id, ClientSample())
+            sample.raise_bit_count(part.bit_count)
+            for client in part.clients:
+                if not self.is_revoked(client.client_id, client.token_id):
+                    _merge_client(sample, replace(client, seen_at=client.seen_at + now))
+        self._limit_jobs(_MAX_JOB_COUNT)
+        self._next_expiry_at = -math.inf
+
+    def _open_job(self, job_id: str) -> ClientSample:
+        if job_id not in self.measured:
+            self._limit_jobs(_MAX_JOB_COUNT - 1)
+            self.measured[job_id] = ClientSample()
+        return self.measured[job_id]
+
+    def _limit_jobs(self, max_count: int, max_time: float = math.inf) -> None:
+        """Of the jobs without a report since `max_time`, keep those with the latest reports."""
+        report_times = {
+            job_id: max((item.seen_at for item in sample.values.values()), default=-math.inf)
+            for job_id, sample in self.measured.items()
+        }
+        old_jobs = sorted(
+            ((time, key) for key, time in report_times.items() if time < max_time), reverse=True
+        )
+        for _, job_id in old_jobs[max_count:]:
+            del self.measured[job_id]

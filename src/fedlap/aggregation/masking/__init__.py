@@ -1,0 +1,1 @@
+"""Secure aggregation: masked updates, the envelopes of their seeds, and the range check."""

@@ -1,0 +1,1 @@
+"""Differential privacy: the noise, its accounting, and the clients' budgets."""

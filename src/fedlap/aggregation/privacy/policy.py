@@ -1,0 +1,83 @@
+"""The check of a job against a privacy policy, which clients and key holders each make for themselves."""
+
+import math
+from collections.abc import Iterable
+
+from fedlap.aggregation.masking.envelope import is_envelope_key_certified
+from fedlap.aggregation.privacy.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.periods import EXAMPLE_NAMES, parse_period
+from fedlap.protocol.privacy import PrivacyPolicy
+
+MAX_DEVIATION = 2**24
+"""Noise is drawn in float64. Up to here each integer's probability is right to one part in ten million."""
+# The sampler's tails end at 13 deviations, so one value must hold only a small part of an update's norm.
+_MAX_LEVEL_PER_CLIP_LEVEL = 8
+
+
+def find_policy_violation(
+    job: JobDescriptor, policy: PrivacyPolicy, identity_keys: Iterable[str]
+) -> str | None:
+    """Return why `policy` forbids `job`. The epsilon holds only for a client that also keeps its budget."""
+    if job.is_retired:
+        return f"the job has format {job.format_version}: continue it with `fedlap job submit --from`"
+    if job.comparison and not (
+        job.masking and job.spec.rounds == 1 and len(job.comparison.baseline_blocks) == len(job.layout.blocks)
+    ):
+        return "an evaluation needs secure aggregation, one round and a baseline with all blocks"
+    if violation := find_period_violation(job, policy):
+        return violation
+    if (masking := job.masking) is None:
+        if policy.allow_plain_updates and policy.total_epsilon == math.inf:
+            return None
+        return "the job has secure_aggregation = false, and the policy does not allow plain updates"
+    if not is_envelope_key_certified(masking.envelope_key, job.job_id, identity_keys):
+        return "the job's envelope key is not certified by the key holders that the profile names"
+    if masking.min_sum_size < policy.min_sum_size:
+        return (
+            f"the job's minimum sum size {masking.min_sum_size} is below the policy's {policy.min_sum_size}"
+        )
+    if masking.noise_multiplier < policy.min_noise:
+        return (
+            f"the job's noise multiplier {masking.noise_multiplier} is below the policy's {policy.min_noise}"
+        )
+    if (masking.guarantee.epsilon if masking.guarantee else math.inf) > policy.job_epsilon:
+        return f"the policy requires a privacy_epsilon of at most {policy.job_epsilon:g}"
+    if (masking.guarantee is None) != (masking.noise_multiplier == 0):
+        return "the job must have both noise and a guarantee, or neither"
+    set_count = masking.evaluation_set_count
+    if masking.guarantee is None and job.spec.clients_per_round < set_count * masking.min_sum_size:
+        return f"without noise, clients_per_round must be at least {set_count} x the minimum sum size"
+    return _find_mechanism_violation(job)
+
+
+def find_period_violation(job: JobDescriptor, policy: PrivacyPolicy) -> str | None:
+    names, length = job.spec.periods, policy.budget_period
+    if length is None:
+        return "the job names periods, and the policy has no budget period" if names else None
+    if not names or any(parse_period(name).length not in (None, length) for name in names):
+        return (
+            f"the policy has a budget per {length}, so the job must name the {length}s whose chats it reads, "
+            f'as in periods = ["{EXAMPLE_NAMES[length]}", "undated"]'
+        )
+    return None
+
+
+def _find_mechanism_violation(job: JobDescriptor) -> str | None:
+    """Check what the accounting and the sampler assume."""
+    masking, block_count = job.get_masking(), len(job.layout.blocks)
+    first_pass = job.schedule[:block_count]
+    if (
+        len(job.schedule) != job.spec.rounds
+        or len(set(first_pass).intersection(range(block_count))) < len(first_pass)
+        or job.schedule[block_count:] != job.schedule[:-block_count]
+    ):
+        return "the job's schedule does not repeat one order of the blocks"
+    if masking.max_level > _MAX_LEVEL_PER_CLIP_LEVEL * masking.clip_level:
+        return f"the job's max_level exceeds {_MAX_LEVEL_PER_CLIP_LEVEL} x clip_level"
+    deviation = compute_max_deviation(masking, max(block.parameter_count for block in job.layout.blocks))
+    if deviation > MAX_DEVIATION or MAX_NOISE_DEVIATIONS * deviation >= 2 ** (masking.ring_bits - 1):
+        return (
+            f"the job's noise of deviation {deviation:.3g} is too large for ring_bits = {masking.ring_bits}"
+        )
+    return None

@@ -1,0 +1,304 @@
+"""Backup of a running coordinator's state, and its restoration after the loss of all coordinators.
+
+A backup has the layout of a data directory. Every job in it has ended: clients may have seen versions
+that are newer than the backup, and a restored job would give those version numbers other content.
+"""
+
+import bisect
+import contextlib
+import fcntl
+import logging
+import math
+import os
+import socket
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import psutil
+from msgspec.structs import replace
+
+from fedlap.coordinator.state.migration import create_record, read_state
+from fedlap.coordinator.state.service_state import ServiceState, control_job
+from fedlap.model.tensor_file import read_file_chunks
+from fedlap.operations.backups.backup_source import BackupSource
+from fedlap.operations.cluster.provisioning import is_cluster_directory, load_topology
+from fedlap.protocol.accountability import Actor, AuditEntry
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
+from fedlap.replication import state_files
+from fedlap.replication.lineage import contains_record, create_restored_lineage, list_origins
+from fedlap.replication.messages import EMPTY_RECORD, Record
+from fedlap.replication.storage.blob_graph import Links
+from fedlap.replication.storage.owned_blobs import OwnedBlobStore
+from fedlap.runtime.config import NodeConfig, load_node_config
+from fedlap.runtime.node import lock_data_directory
+from fedlap.storage.blobs import BlobStore, convert_read_errors
+from fedlap.storage.durable import create_directory_durably
+
+_LOCK_FILE_NAME = ".lock"
+_CURSOR_FILE_NAME = ".last-verified"
+_SCRUB_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+def create_backup(
+    node_directory: Path,
+    backup_directory: Path,
+    *,
+    includes_unconfirmed: bool = False,
+    verifies_all: bool = False,
+) -> ServiceState:
+    """Create or update a backup, and return its state. An interrupted update keeps the previous backup.
+
+    Raise ConflictError after saving it if another coordinator has committed more. `includes_unconfirmed`
+    saves the latest record of a coordinator that survives alone, even if no majority may have accepted it.
+    Without `verifies_all`, the blobs that were saved before are verified for only a second, in rotation.
+    """
+    config = _load_coordinator_config(node_directory)
+    _check_backup_directory(backup_directory)
+    with _lock_backup(backup_directory):
+        source = BackupSource(config, includes_unconfirmed=includes_unconfirmed)
+        missing_blob_errors: set[str] = set()
+        while True:
+            record = source.read_record()
+            try:
+                _check_succession(record, config.data_directory, backup_directory)
+                state, ended_record, live_blobs = _copy_ended_state(
+                    record,
+                    config.data_directory,
+                    backup_directory,
+                    math.inf if verifies_all else _SCRUB_SECONDS,
+                )
+                break
+            except NotFoundError as error:
+                # A later record may have expired the job that references the blob.
+                if str(error) in missing_blob_errors:
+                    raise
+                missing_blob_errors.add(str(error))
+        _replace_record(
+            backup_directory, replace(ended_record, lineage=record.lineage, terms=record.terms), live_blobs
+        )
+    if peer_id := source.find_later_peer(record):
+        raise ConflictError(
+            f"the backup is outdated: {config.node_id} lacks changes that {peer_id} has committed. "
+            "Back up another coordinator, and see `fedlap cluster status`"
+        )
+    source.warn_if_unconfirmed(record)
+    return state
+
+
+def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState:
+    """Fill the empty data directory of a stopped coordinator, and return the restored state."""
+    config = _load_coordinator_config(node_directory)
+    with _wait_for_backup(backup_directory):
+        backup = state_files.read_record(backup_directory)
+        if not backup.payload:
+            raise NotFoundError(f"{backup_directory} holds no service state")
+        with lock_data_directory(config):
+            if state_files.read_record(config.data_directory) != EMPTY_RECORD:
+                raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
+            state, record, _ = _copy_ended_state(
+                backup, backup_directory, config.data_directory, math.inf, config
+            )
+            state_files.write_record(
+                config.data_directory,
+                replace(record, lineage=create_restored_lineage(backup), terms=backup.terms),
+            )
+    return state
+
+
+def format_jobs(state: ServiceState) -> str:
+    return "\n".join(f"{job.job_id}@{job.latest_version}" for job in state.jobs) or "(no jobs)"
+
+
+def _load_coordinator_config(node_directory: Path) -> NodeConfig:
+    config = load_node_config(node_directory)
+    if config.role != "coordinator":
+        raise InvalidInputError(f"{config.node_id} is not a coordinator, and only those have backups")
+    return config
+
+
+def _check_backup_directory(directory: Path) -> None:
+    names = (
+        {name for name in os.listdir(directory) if not name.startswith(".")} if directory.exists() else set()
+    )
+    if names - {state_files.RECORD_FILE_NAME, state_files.BLOB_DIRECTORY_NAME, "lost+found"}:
+        raise ConflictError(f"{directory} is neither empty nor a backup")
+
+
+@contextlib.contextmanager
+def _lock_backup(directory: Path) -> Iterator[None]:
+    """Wait for other backups into `directory`, and for restores from it."""
+    create_directory_durably(directory)
+    with (directory / _LOCK_FILE_NAME).open("a") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+@contextlib.contextmanager
+def _wait_for_backup(directory: Path) -> Iterator[None]:
+    """Keep backups out of `directory`, which may be read-only. One of an earlier release has no lock file."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(FileNotFoundError):
+            fcntl.flock(stack.enter_context((directory / _LOCK_FILE_NAME).open()), fcntl.LOCK_SH)
+        yield
+
+
+def _replace_record(backup_directory: Path, record: Record, live_blobs: set[str]) -> None:
+    """Write `record`, and delete the other blobs of the previous record and of interrupted updates."""
+    store = OwnedBlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
+    previous_blobs = set(store.write_times)
+    with contextlib.suppress(IntegrityError, NotFoundError):
+        for digest in _iterate_blobs(state_files.read_record(backup_directory), store.read_blob):
+            previous_blobs.add(digest)
+            if digest not in live_blobs:
+                store.adopt_blobs({digest})
+    state_files.write_record(backup_directory, record)
+    for digest in previous_blobs - live_blobs:
+        store.delete_owned_blob(digest)
+    store.delete_markers()
+    if foreign_count := len(store.list_digests() - live_blobs):
+        logger.warning(
+            "%s has %d blobs that its record never referenced. They may belong to another backup, so they "
+            "are kept",
+            backup_directory,
+            foreign_count,
+        )
+
+
+def _iterate_blobs(record: Record, read_index: Callable[[str], bytes]) -> Iterator[str]:
+    """Yield each blob of `record` once. An index blob is read after it has been yielded."""
+    seen_blobs: set[str] = set()
+    pending_links = [record.links]
+    while pending_links:
+        links = pending_links.pop()
+        new_blobs = {*links.indexes, *links.blobs} - seen_blobs
+        seen_blobs |= new_blobs
+        yield from new_blobs
+        pending_links += (decode_message(read_index(digest), Links) for digest in links.indexes)
+
+
+def _open_blobs(directory: Path) -> BlobStore:
+    return BlobStore(directory / state_files.BLOB_DIRECTORY_NAME, is_read_only=True)
+
+
+def _check_succession(record: Record, source_directory: Path, backup_directory: Path) -> None:
+    """Raise ConflictError unless the history of `record` includes the existing backup."""
+    backup = state_files.read_record(backup_directory)
+    if not backup.payload:
+        return
+    is_included, lineage_id = contains_record(record, backup), list_origins(backup)[-1].lineage_id
+    if not is_included and lineage_id == record.lineage.id:
+        raise ConflictError(f"{backup_directory} holds a later record than {source_directory}")
+    if is_included:
+        # A lineage shows neither a disk that was rolled back, nor which cluster of an earlier release it is.
+        state = read_state(record, _open_blobs(source_directory))
+        try:
+            is_included = _includes_jobs(state, read_state(backup, _open_blobs(backup_directory)))
+        except (IntegrityError, NotFoundError) as error:
+            # The update repairs a backup whose own state is corrupt. After a read error it may be intact.
+            if isinstance(error.__cause__, OSError):
+                raise IntegrityError(
+                    f"{backup_directory} may hold a history that {source_directory} lacks, and is left "
+                    f"unchanged: {error}. Try again, or back up into a new directory"
+                ) from error
+    if not is_included:
+        raise ConflictError(
+            f"{backup_directory} holds a history that {source_directory} lacks, and is left unchanged. "
+            "If the coordinators have lost their data, restore it. Otherwise back up into a new directory"
+        )
+
+
+def _includes_jobs(state: ServiceState, saved: ServiceState) -> bool:
+    """Return whether `state` has every version of `saved`, or has expired its job."""
+    jobs, ended_job_ids = {job.job_id: job for job in state.jobs}, set(state.ended_job_ids)
+    return saved.cluster_id in ("", state.cluster_id) and all(
+        list(jobs[old.job_id].manifest_digests[: len(old.manifest_digests)]) == list(old.manifest_digests)
+        if old.job_id in jobs
+        else old.job_id in ended_job_ids
+        for old in saved.jobs
+    )
+
+
+def _copy_ended_state(
+    record: Record,
+    source_directory: Path,
+    target_directory: Path,
+    scrub_seconds: float,
+    restored_node: NodeConfig | None = None,
+) -> tuple[ServiceState, Record, set[str]]:
+    """Cancel the jobs of `record` and copy their blobs. Return the state, its record and its blobs."""
+    source = _open_blobs(source_directory)
+    target = OwnedBlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
+    # The CDN's key would open later versions to the backup's readers, and a restore would undo its rotation.
+    state = replace(read_state(record, source), cdn=None)
+    for job in state.jobs:
+        if not job.has_ended:
+            state = state.replace_job(control_job(job, "cancel"))
+    if restored_node is not None:
+        state = replace(
+            state,
+            aggregator_urls={},
+            awaited_aggregator_ids=_list_awaited_aggregators(state, restored_node),
+            draining_node_ids=(),
+            audit_log=state.audit_log.append(_create_restore_entry(state, restored_node.node_id)),
+            unlogged_entry_count=state.unlogged_entry_count + 1,
+        )
+    record = create_record(record.position, state, target, source.has_blob)
+
+    def copy_index(digest: str) -> bytes:
+        _copy_blob(digest, source, target)
+        return target.read_blob(digest)
+
+    saved_blobs, live_blobs = target.list_digests(), set(_iterate_blobs(record, copy_index))
+    for digest in live_blobs - saved_blobs:
+        _copy_blob(digest, source, target)
+    _scrub_blobs(sorted(live_blobs & saved_blobs), source, target, scrub_seconds)
+    return state, record, live_blobs
+
+
+def _scrub_blobs(digests: list[str], source: BlobStore, target: BlobStore, max_seconds: float) -> None:
+    """Verify and repair the sorted `digests` for `max_seconds`, from where the previous call stopped."""
+    cursor_path, end_time = target.directory.parent / _CURSOR_FILE_NAME, time.monotonic() + max_seconds
+    start = bisect.bisect(digests, cursor_path.read_text("latin-1")) if cursor_path.exists() else 0
+    for digest in digests[start:] + digests[:start]:
+        _copy_blob(digest, source, target)
+        if time.monotonic() > end_time:
+            cursor_path.write_text(digest)
+            return
+
+
+def _list_awaited_aggregators(state: ServiceState, config: NodeConfig) -> tuple[str, ...]:
+    """Return the aggregators that may hold revocations which are newer than `state`."""
+    node_ids = {*state.aggregator_urls, *(state.awaited_aggregator_ids or ())} - set(state.draining_node_ids)
+    # A new cluster may have fewer aggregators, which only its cluster directory shows.
+    if is_cluster_directory(cluster_directory := config.directory.absolute().parent.parent):
+        node_ids &= {peer.node_id for peer in load_topology(cluster_directory).aggregators}
+    return tuple(sorted(node_ids))
+
+
+def _create_restore_entry(state: ServiceState, node_id: str) -> AuditEntry:
+    user = os.environ.get("SUDO_USER") or psutil.Process().username()
+    detail = f"all jobs have ended: {', '.join(format_jobs(state).splitlines())}"
+    return AuditEntry(
+        time.time(), Actor("host", f"{user}@{socket.gethostname()}"), "restore", node_id, detail
+    )
+
+
+def _copy_blob(digest: str, source: BlobStore, target: BlobStore) -> None:
+    if target.verify_blob(digest):
+        return
+    path = source.get_path(digest)
+    try:
+        target.write_chunks(_read_blob_chunks(path), digest)
+    except NotFoundError:
+        raise NotFoundError(f"blob {path} does not exist") from None
+    except IntegrityError:
+        raise IntegrityError(f"blob {path} is corrupt or unreadable") from None
+
+
+def _read_blob_chunks(path: Path) -> Iterator[bytes]:
+    with convert_read_errors(path.name):
+        yield from read_file_chunks(path)

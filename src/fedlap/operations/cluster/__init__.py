@@ -1,0 +1,1 @@
+"""The cluster directory, and the nodes that run from it."""

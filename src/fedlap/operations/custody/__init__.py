@@ -1,0 +1,1 @@
+"""The tasks of the organisation that runs the key holders."""

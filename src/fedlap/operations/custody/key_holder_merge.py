@@ -1,0 +1,116 @@
+"""Adds what a former data directory of a key holder has charged and revoked to the running key holders.
+
+Keys are never merged: a round could then be released twice.
+"""
+
+import json
+import logging
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from fedlap.key_holder.budgets import Budgets
+from fedlap.key_holder.cost_ledger import EntryBatch, LedgerReader, create_batch
+from fedlap.key_holder.migration import convert_costs
+from fedlap.key_holder.state import FORMAT_VERSION, KeyHolderState, decode_state
+from fedlap.operations.enrolment import revocation_entries
+from fedlap.operations.enrolment.enrolment_registry import record_revocation
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
+from fedlap.protocol.ledger_messages import MAX_MERGE_ENTRY_COUNT, MergeRequest
+from fedlap.protocol.log import LogLoader
+from fedlap.replication.messages import Record
+from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record
+from fedlap.security.tokens import validate_revocation
+from fedlap.storage.blobs import BlobStore
+
+logger = logging.getLogger(__name__)
+
+
+class _StoredBlobs:
+    def __init__(self, data_directory: Path) -> None:
+        self._store = BlobStore(data_directory / BLOB_DIRECTORY_NAME, is_read_only=True)
+
+    async def read_blob(self, digest: str) -> bytes:
+        return self._store.read_blob(digest)
+
+    async def ensure_blob(self, digest: str) -> None:
+        if not self._store.verify_blob(digest):
+            raise IntegrityError(
+                f"{self._store.get_path(digest)} is missing or corrupt: merge another key holder's directory"
+            )
+
+    def open_blob(self, digest: str) -> BinaryIO:
+        return self._store.get_path(digest).open("rb")
+
+
+async def replace_revoked_operator(directory: Path, data_directory: Path) -> str | None:
+    """Replace the operator's token in `directory` if `data_directory` revokes it. Return the new subject."""
+    *_, entries = await _read_history(data_directory)
+    try:
+        return revocation_entries.replace_revoked_operator(directory, entries)
+    except ConflictError as error:
+        raise ConflictError(f"merged nothing from {data_directory}: {error}, and merge again") from error
+
+
+async def _read_history(data_directory: Path) -> tuple[Record, KeyHolderState, list[str]]:
+    """Return the record of `data_directory`, its state, and its stored revocations."""
+    record = read_record(data_directory)
+    if not record.payload:
+        raise NotFoundError(f"{data_directory} holds no key holder's record")
+    if not isinstance(json.loads(record.payload).get("jobs"), dict):
+        raise InvalidInputError(f"{data_directory} is not the data directory of a key holder")
+    state = decode_state(record.payload)
+    loader = LogLoader(_StoredBlobs(data_directory).read_blob)
+    return record, state, list(await loader.load_log(state.revocation_log, str))
+
+
+async def merge_history(
+    client: OperatorClient, data_directory: Path, registry_directory: Path | None = None
+) -> tuple[int, int]:
+    """Return how many charged jobs and revocations `data_directory` has. A repetition adds nothing.
+
+    The key holders' directory `registry_directory` records the revocations too.
+    """
+    record, state, entries = await _read_history(data_directory)
+    blobs = _StoredBlobs(data_directory)
+    revocations = list(_select_valid_revocations(entries))
+    await client.send_revocations(revocations)
+    if registry_directory is not None:
+        record_revocation(registry_directory, *revocations)
+    batches = await _read_entries(blobs, record.payload or b"", state)
+    for batch in batches:
+        await _send_entries(client, batch)
+    return len({entry.descriptor_digest for batch in batches for entry in batch.entries}), len(revocations)
+
+
+def _select_valid_revocations(entries: Iterable[str]) -> Iterator[str]:
+    """Release 0.3.0 stored entries that match no token. They had no effect in their own history either."""
+    for entry in entries:
+        try:
+            validate_revocation(entry)
+        except InvalidInputError as error:
+            logger.warning("a stored revocation matches no token, and is not merged: %s", error)
+        else:
+            yield entry
+
+
+async def _read_entries(blobs: _StoredBlobs, payload: bytes, state: KeyHolderState) -> list[EntryBatch]:
+    """Return the entries that the directory's ledger would have after the deletion of all its keys."""
+    if 1 < state.format_version < FORMAT_VERSION:
+        return [await convert_costs(blobs, payload)]
+    ledger = LedgerReader(blobs)
+    await ledger.load_root(state.cost_ledger)
+    budgets = Budgets(blobs, ledger)
+    unreleased = [create_batch(await budgets.list_unreleased_entries(job)) for job in state.jobs.values()]
+    return [ledger.export_entries(), *unreleased]
+
+
+async def _send_entries(client: OperatorClient, batch: EntryBatch) -> None:
+    for start in range(0, len(batch.entries), MAX_MERGE_ENTRY_COUNT):
+        stop, digests = start + MAX_MERGE_ENTRY_COUNT, []
+        async for chunk in batch.iterate_charges():
+            if len(charges := chunk[(chunk["entry"] >= start) & (chunk["entry"] < stop)]):
+                charges["entry"] -= start
+                digests.append(await client.stage_charges(charges.tobytes()))
+        await client.merge_entries(MergeRequest(tuple(batch.entries[start:stop]), tuple(digests)))

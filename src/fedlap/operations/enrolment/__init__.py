@@ -1,0 +1,1 @@
+"""The enrolment and revocation of clients, by profile or through an issuer."""

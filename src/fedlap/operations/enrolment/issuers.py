@@ -1,0 +1,188 @@
+"""Set-up and control of an issuer. Each `directory` is that of a cluster, or of separate key holders."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlap.issuer import config
+from fedlap.operations.cluster import provisioning
+from fedlap.operations.cluster.addresses import choose_listen_host
+from fedlap.operations.cluster.host_names import normalise_url, parse_address
+from fedlap.operations.operator_client import open_operator_client
+from fedlap.protocol import issuer_messages as api
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from fedlap.protocol.revocation_messages import MAX_BATCH_LENGTH
+from fedlap.runtime.config import CREDENTIALS_FILE_NAME, format_public_url, format_url
+from fedlap.security.certificates import encode_certificates
+from fedlap.security.generations import ISSUER_NAME, create_device_entry
+from fedlap.security.pem_files import read_certificates, read_public_key
+from fedlap.security.tokens import TokenIssuer, load_public_key, validate_revocation
+from fedlap.storage.durable import write_output_files
+from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file, write_toml_file
+from fedlap.transport.config import BootstrapFile, IssuerAddress, KeyHolderSection, OperatorSection
+from fedlap.transport.http_client import HttpClient, create_client_context
+
+_PORT_OFFSETS = {"token": 29, "credential": 28}
+_TIMEOUT_SECONDS = 20.0
+
+
+def find_issuer_directory(directory: Path) -> Path:
+    path = provisioning.get_node_directory(provisioning.get_issuer_owner(directory), ISSUER_NAME)
+    if not config.is_issuer_directory(path):
+        raise NotFoundError(f"{directory} has no issuer; create one with `fedlap issuer init`")
+    return path
+
+
+@provisioning.serialise_changes
+def create_issuer(directory: Path, address: str = "127.0.0.1", **settings: Any) -> Path:
+    """Write the directory of an issuer at HOST[:PORT], and return it. `settings` are keys of issuer.toml."""
+    directory = provisioning.get_issuer_owner(directory)
+    path, topologies = (
+        provisioning.get_node_directory(directory, ISSUER_NAME),
+        provisioning.list_topologies(directory),
+    )
+    if (path / CREDENTIALS_FILE_NAME).exists():
+        raise ConflictError(f"{path} already holds an issuer; change it with `fedlap issuer set`")
+    host, port = parse_address(address)
+    port = port or topologies[0].get_base_port() + _PORT_OFFSETS[max(provisioning.load_parties(directory))]
+    if any(peer.host == host and port in peer.ports for item in topologies for peer in item.peers):
+        raise InvalidInputError(f"two listeners share port {port} on host {host}")
+    address_settings = {"listen_host": choose_listen_host(host), "port": port, "url": format_url(host, port)}
+    _write_settings(directory, path, address_settings | settings)
+    return path
+
+
+@provisioning.serialise_changes
+def configure_issuer(directory: Path, **settings: Any) -> None:
+    """Replace keys of issuer.toml. None removes a cap."""
+    _change_settings(directory, **settings)
+
+
+def _change_settings(directory: Path, **settings: Any) -> None:
+    path = find_issuer_directory(directory)
+    _write_settings(directory, path, read_toml_file(path / config.SETTINGS_FILE_NAME) | settings)
+
+
+def _write_settings(directory: Path, path: Path, document: dict[str, Any]) -> None:
+    settings = convert_document(document, config.IssuerSettings, path / config.SETTINGS_FILE_NAME)
+    has_cap = (settings.max_devices, settings.max_devices_per_hour) != (None, None)
+    if has_cap and "credential" not in provisioning.load_parties(provisioning.get_issuer_owner(directory)):
+        raise InvalidInputError(
+            "only the key holders' issuer has caps, because only they replicate its count"
+        )
+    write_toml_file(path / config.SETTINGS_FILE_NAME, replace(settings, url=normalise_url(settings.url)))
+    provisioning.refresh_issuer(directory)
+
+
+def load_issuer_settings(directory: Path) -> config.IssuerSettings:
+    return load_toml_file(find_issuer_directory(directory) / config.SETTINGS_FILE_NAME, config.IssuerSettings)
+
+
+@provisioning.serialise_changes
+def trust_attester(
+    directory: Path,
+    name: str,
+    pem_path: Path,
+    id_field: str | None = None,
+    audience: str | None = None,
+    claims: Mapping[str, str] | None = None,
+) -> None:
+    """Trust the root certificates in `pem_path`, or an attestation service's public key, as `name`."""
+    options = {"id_field": id_field, "audience": audience, "claims": claims}
+    attester: dict[str, object] = {key: value for key, value in options.items() if value}
+    if b"PUBLIC KEY-----" in pem_path.read_bytes():
+        load_public_key(public_key := read_public_key(pem_path))
+        attester |= {"type": "service", "public_key": public_key}
+    elif audience or claims:
+        raise InvalidInputError(f"an audience and claims need a service's public key, which {pem_path} lacks")
+    else:
+        attester |= {"type": "certificate", "certificates": encode_certificates(read_certificates(pem_path))}
+    trusted = msgspec.to_builtins(load_issuer_settings(directory).trusted)
+    _change_settings(directory, trusted=trusted | {name: attester})
+
+
+@provisioning.serialise_changes
+def distrust_attester(directory: Path, name: str) -> None:
+    if (trusted := load_issuer_settings(directory).trusted).pop(name, None) is None:
+        raise NotFoundError(f"the issuer trusts nothing called {name!r}")
+    _change_settings(directory, trusted=msgspec.to_builtins(trusted))
+
+
+def write_bootstrap_file(directory: Path, path: Path) -> BootstrapFile:
+    """Write the sections of the parties in `directory`. Another party's section in `path` is kept."""
+    directory = provisioning.get_issuer_owner(directory)
+    content = load_toml_file(path, BootstrapFile) if path.exists() else BootstrapFile()
+    issuer = IssuerAddress(
+        load_issuer_settings(directory).url, provisioning.load_authority(directory).ca_certificate
+    )
+    for _, topology, _, trust_bundle in provisioning.load_parties(directory).values():
+        if topology.key_holder_policy is not None:
+            content = replace(content, key_holders=KeyHolderSection(issuer, topology.key_holder_policy))
+        else:
+            public_url = topology.public_url
+            urls = tuple(
+                format_public_url(public_url, peer.node_id, peer.url) for peer in topology.coordinators
+            )
+            content = replace(
+                content, operator=OperatorSection(urls, "" if public_url else trust_bundle, issuer)
+            )
+    write_toml_file(path, content)
+    path.chmod(0o644)
+    return content
+
+
+async def get_issuer_status(directory: Path) -> api.IssuerStatus:
+    return await _call_issuer(directory, "GET", api.STATUS_PATH)
+
+
+async def revoke_devices(
+    directory: Path, client_ids: Sequence[str], *, is_urgent: bool = False
+) -> api.IssuerStatus:
+    """Stop the renewals of `client_ids`. With `is_urgent`, all nodes also refuse their current tokens."""
+    await asyncio.to_thread(_record_revoked_ids, directory, client_ids)
+    try:
+        status = await get_issuer_status(directory)
+        for start in range(0, len(client_ids), MAX_BATCH_LENGTH):
+            message = api.RevokedDevices(tuple(client_ids[start : start + MAX_BATCH_LENGTH]))
+            status = await _call_issuer(directory, "POST", api.REVOKED_DEVICES_PATH, message)
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"the issuer did not answer, so repeat the command. Until then it renews the devices, unless it "
+            f"starts from a new copy of {find_issuer_directory(directory)}: {error}"
+        ) from error
+    if is_urgent:
+        generation = _load_credentials(directory).get_generation_id(status.revoked_count)
+        entries = [create_device_entry(client_id, generation) for client_id in client_ids]
+        for party in provisioning.load_parties(provisioning.get_issuer_owner(directory)).values():
+            async with open_operator_client(party.directory / provisioning.OPERATOR_PROFILE_NAME) as client:
+                await client.send_revocations(entries)
+    return status
+
+
+@provisioning.serialise_changes
+def _record_revoked_ids(directory: Path, client_ids: Sequence[str]) -> None:
+    for client_id in client_ids:
+        validate_revocation(f"subject:{client_id}")
+    path = find_issuer_directory(directory)
+    lines = (f"{client_id}\n" for client_id in dict.fromkeys((*config.read_revoked_ids(path), *client_ids)))
+    write_output_files({path / config.REVOKED_FILE_NAME: "".join(lines).encode()})
+
+
+def _load_credentials(directory: Path) -> config.IssuerCredentials:
+    return load_toml_file(find_issuer_directory(directory) / CREDENTIALS_FILE_NAME, config.IssuerCredentials)
+
+
+async def _call_issuer(directory: Path, method: str, path: str, message: object = None) -> api.IssuerStatus:
+    url = load_issuer_settings(directory).url + path
+    token = TokenIssuer(_load_credentials(directory).administration_key).issue_token(
+        "operator", "operator", 86_400
+    )
+    authority = provisioning.load_authority(provisioning.get_issuer_owner(directory))
+    async with HttpClient(create_client_context(authority.ca_certificate), token) as http:
+        return await http.request_json(
+            method, url, message, api.IssuerStatus, timeout_seconds=_TIMEOUT_SECONDS
+        )

@@ -1,0 +1,1 @@
+"""Exported models: their GGUF form, their privacy statement and their verification."""

@@ -1,0 +1,163 @@
+"""Export of a version as a GGUF file or as a delta from its base, and the application of such a delta."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, get_args
+
+from fedlap.aggregation.sizing.planning import describe_privacy
+from fedlap.model import provenance
+from fedlap.model.gguf.delta import DeltaHeader, apply_delta_body, write_delta_body
+from fedlap.model.gguf.exporter import GgufExporter, get_base, list_gguf_blobs
+from fedlap.operations.exports.verification import Verification, verify_export
+from fedlap.operations.job_control.jobs import (
+    ReportProgress,
+    download_chain,
+    ignore_progress,
+    resolve_version,
+    warn_if_unfinished,
+)
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError
+from fedlap.protocol.statistics import Gain
+from fedlap.storage.blobs import BlobStore, compute_file_digest
+from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
+from fedlap.storage.scratch import open_scratch_directory
+
+MatrixType = Literal["Q8_0", "F16", "F32"]
+MIN_KEPT_SHARE = 0.95
+
+
+@dataclass(frozen=True)
+class ExportedFile:
+    job_id: str
+    version: int
+    path: str
+    is_signed: bool
+    is_finished: bool
+    kept_share: float
+    """An estimate of the share of the job's gain that the file's tensor types hold."""
+
+
+@contextlib.contextmanager
+def _stage_file(output_path: Path) -> Iterator[Path]:
+    """Yield a path in a scratch directory. It and any provenance file durably become `output_path`'s."""
+    output_paths = (provenance.get_sidecar_path(output_path), output_path)
+    for path in output_paths[::-1]:
+        if path.exists():  # A running assistant maps its file.
+            raise ConflictError(f"the output {path} exists; name a new file")
+    create_directory_durably(output_path.parent)
+    with open_scratch_directory(output_path.parent, ".fedlap-export-") as directory:
+        yield (path := directory / "output")
+        for source, target in zip((provenance.get_sidecar_path(path), path), output_paths, strict=True):
+            if source.exists():
+                sync_files([source])
+                source.replace(target)
+    sync_directory(output_path.parent)
+
+
+def _write_model(
+    exporter: GgufExporter, path: Path, matrix_type: MatrixType | None, gain: Gain | None
+) -> tuple[int, float]:
+    """Return the size of the header and the kept share. Refuse types that keep too little."""
+    header_bytes, error = exporter.write_file(path, matrix_type)
+    if (share := error.estimate_kept_share(gain)) >= MIN_KEPT_SHARE:
+        return header_bytes, share
+    for sufficient_type in get_args(MatrixType):
+        if exporter.write_file(path, sufficient_type)[1].estimate_kept_share(gain) >= MIN_KEPT_SHARE:
+            break
+    types = matrix_type or "the base's tensor types"
+    raise InvalidInputError(
+        f"the job's change is too fine for {types}: the file might keep only {share:.1%} of its gain, "
+        f"and must keep {MIN_KEPT_SHARE:.0%}. `--type {sufficient_type}` holds it, "
+        f"in {path.stat().st_size / 1e6:,.0f} MB"
+    )
+
+
+async def export_gguf(
+    client: OperatorClient,
+    reference: str,
+    output_path: Path,
+    report_progress: ReportProgress = ignore_progress,
+    *,
+    matrix_type: MatrixType | None = None,
+    as_delta: bool = False,
+) -> ExportedFile:
+    """Export JOB or JOB@VERSION of a job whose model is a GGUF file.
+
+    The tensors keep their types, except that trained matrices with fewer bits get `matrix_type`.
+    """
+    if matrix_type not in (None, *get_args(MatrixType)):
+        raise InvalidInputError(
+            f"the type must be one of {', '.join(get_args(MatrixType))}; got {matrix_type!r}"
+        )
+    with _stage_file(output_path) as path:
+        status, version = await resolve_version(client, reference)
+        store, model_path = BlobStore(path.with_name("blobs"), is_durable=False), path.with_name("model")
+        chain = await download_chain(client, status, version, store, list_gguf_blobs, report_progress)
+        privacy = describe_privacy(chain.descriptor)
+
+        async def sign_file(path: Path) -> tuple[str, str | None]:
+            digest = await asyncio.to_thread(compute_file_digest, path)
+            return digest, await client.sign_file(status.job_id, version, digest)
+
+        report_progress("Quantising tensors", 0, None)
+        exporter = await asyncio.to_thread(GgufExporter, chain, version, store.get_path)
+        gain = status.quality.gain if version == status.latest_version else None
+        header_bytes, share = await asyncio.to_thread(_write_model, exporter, model_path, matrix_type, gain)
+        digest, signature = await sign_file(model_path)
+        if as_delta:
+            header = DeltaHeader(
+                base_header_bytes=exporter.base_header_bytes,
+                header_bytes=header_bytes,
+                size_bytes=model_path.stat().st_size,
+                digest=digest,
+                signature=signature,
+            )
+            with (
+                (content_path := path.with_name("content")).open("w+b") as content,
+                path.open("wb") as output,
+            ):
+                content.write(encode_message(header) + b"\n")
+                await asyncio.to_thread(write_delta_body, exporter.base_path, model_path, header, content)
+                content.flush()
+                digest, signature = await sign_file(content_path)
+                output.write(
+                    provenance.DELTA_MAGIC
+                    + provenance.encode_provenance(chain, version, signature, privacy, digest)
+                    + b"\n"
+                )
+                content.seek(0)
+                await asyncio.to_thread(shutil.copyfileobj, content, output)
+        else:
+            provenance.write_provenance(chain, version, model_path.replace(path), signature, privacy, digest)
+    warn_if_unfinished(version, status.spec.rounds)
+    is_finished = version == status.spec.rounds
+    return ExportedFile(status.job_id, version, str(output_path), signature is not None, is_finished, share)
+
+
+def apply_delta(
+    base_path: Path, delta_path: Path, output_path: Path, trusted_authorities: str | None = None
+) -> Verification:
+    """Write the GGUF file and the provenance file of export_gguf. See verify_export for the checks."""
+    if not provenance.is_delta(delta_path):
+        raise InvalidInputError(f"{delta_path} is not a delta from `job export --delta`")
+    verify_export(delta_path, trusted_authorities)
+    chain = provenance.read_provenance(delta_path)
+    if (digest := compute_file_digest(base_path)) != (base_digest := get_base(chain)[1].digest):
+        raise IntegrityError(
+            f"{base_path} has SHA-256 {digest}, but the delta needs {chain.descriptor.layout.source!r} "
+            f"with {base_digest}"
+        )
+    with _stage_file(output_path) as path, provenance.open_content(delta_path) as content:
+        header = decode_message(content.readline(), DeltaHeader)
+        apply_delta_body(base_path, content, header, path)
+        privacy = provenance.read_statement(delta_path)
+        provenance.write_provenance(
+            chain, chain.latest_version, path, header.signature, privacy, header.digest
+        )
+        return verify_export(path, trusted_authorities)

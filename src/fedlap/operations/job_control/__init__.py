@@ -1,0 +1,1 @@
+"""Training and evaluation jobs, and the budgets that they leave."""

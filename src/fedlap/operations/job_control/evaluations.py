@@ -1,0 +1,115 @@
+"""Evaluation jobs: a comparison of two versions on the clients' held-out chats."""
+
+import contextlib
+import secrets
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from fedlap.aggregation.fleet.eligible_clients import explain_no_eligible_client
+from fedlap.operations.job_control.jobs import ReportProgress, ignore_progress, resolve_version, watch_job
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.job import JobSpec, WrittenJobSpec
+from fedlap.protocol.operator_messages import JobStatus, JobSubmission
+from fedlap.protocol.statistics import ComparisonResult
+from fedlap.protocol.validation import explain_error
+
+DEFAULT_CLIENT_COUNT = 2000
+MAX_GROUP_COUNT = 16
+
+
+@dataclass(frozen=True)
+class GroupEvaluation:
+    value: str | None
+    """The group's value of the attribute `by`."""
+    job_id: str | None
+    result: ComparisonResult | None
+    reason: str
+    """The result in words, or why there is none."""
+    privacy: str = ""
+
+
+async def evaluate_on_clients(
+    client: OperatorClient,
+    baseline: str,
+    candidate: str,
+    by: str | None = None,
+    report_progress: ReportProgress = ignore_progress,
+    **settings: object,
+) -> list[GroupEvaluation]:
+    """Run one evaluation job, or one per value of the attribute `by`, and wait for the results.
+
+    `settings` are keys of a job file, and `periods` defaults to those of the candidate's job.
+    An error or a cancellation cancels the jobs that have not ended.
+    """
+    references = {"baseline": baseline, "candidate": candidate}
+    for name, reference in references.items():
+        status, version = await resolve_version(client, reference)
+        references[name] = f"{status.job_id}@{version}"
+    policy = (await client.get_policy()).policy
+    keys = {
+        "clients_per_round": DEFAULT_CLIENT_COUNT,
+        "periods": status.spec.periods if policy.budget_period else (),
+        **settings,
+        **references,
+        "kind": "evaluation",
+        "rounds": 1,
+    }
+    try:
+        spec = msgspec.convert(keys, WrittenJobSpec).get_spec()
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(explain_error(error, WrittenJobSpec)) from error
+    specs, skipped_groups = await _plan_groups(client, spec, by, policy.min_sum_size)
+    job_ids = {value: f"job-{secrets.token_hex(4)}" for value in specs}
+    unended_ids, groups = list[str](), list[GroupEvaluation]()
+    try:
+        for value, job_id in job_ids.items():
+            unended_ids.append(job_id)
+            await client.submit_job(JobSubmission(job_id, specs[value]))
+        for value, job_id in job_ids.items():
+            async for status in watch_job(client, job_id):
+                report_progress(f"{job_id}: {status.reason}", len(groups), len(job_ids))
+            groups.append(_describe_group(value, status))
+            if status.phase != "paused":
+                unended_ids.remove(job_id)
+    finally:
+        for job_id in unended_ids:
+            with contextlib.suppress(FedlapError):
+                await client.control_job(job_id, "cancel")
+    return groups + skipped_groups
+
+
+def _describe_group(value: str | None, status: JobStatus) -> GroupEvaluation:
+    return GroupEvaluation(value, status.job_id, status.quality.comparison, status.reason, status.privacy)
+
+
+async def _plan_groups(
+    client: OperatorClient, spec: JobSpec, by: str | None, min_sum_size: int
+) -> tuple[dict[str | None, JobSpec], list[GroupEvaluation]]:
+    """Return the job of each group that can reach the minimum sum size, and the other groups."""
+    clients = await client.count_eligible_clients(spec.eligibility, by)
+    if not clients.sample_size:
+        raise InvalidInputError("no client has checked in: start the clients first")
+    if cause := explain_no_eligible_client(spec.eligibility, clients):
+        raise InvalidInputError(cause)
+    if by is not None and not clients.values:
+        raise InvalidInputError(f"no eligible client reports the attribute {by}")
+    specs, skipped_groups = dict[str | None, JobSpec](), []
+    for value in clients.values or (None,):
+        eligibility = spec.eligibility | ({} if by is None or value is None else {by: value})
+        count = (await client.count_eligible_clients(eligibility)).checked_in_count
+        if count < min_sum_size:
+            reason = (
+                f"not evaluated: its {count:,} clients are below the minimum sum size of {min_sum_size:,}"
+            )
+        elif len(specs) == MAX_GROUP_COUNT:
+            reason = f"not evaluated: it is not among the {MAX_GROUP_COUNT} most common values"
+        else:
+            name = spec.name or f"evaluation of {spec.candidate}{f' for {by} = {value}' if by else ''}"
+            client_count = min(spec.clients_per_round, max(count, spec.min_updates or 0))
+            specs[value] = replace(spec, name=name, eligibility=eligibility, clients_per_round=client_count)
+            continue
+        skipped_groups.append(GroupEvaluation(value, None, None, reason))
+    return specs, skipped_groups

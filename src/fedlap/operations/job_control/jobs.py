@@ -1,0 +1,303 @@
+"""Submission, observation and export of jobs through the operator API."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.aggregation.sizing.planning import describe_privacy
+from fedlap.model.exporter import list_export_blobs, stage_export, write_export
+from fedlap.model.importer import InspectModel
+from fedlap.model.provenance import describe_unfinished_version
+from fedlap.model.tensor_file import Chunk
+from fedlap.operations.job_control.job_file import (
+    UNSUBMITTED_JOB_ID,
+    import_job_model,
+    load_job_file,
+    parse_version_reference,
+    require_model,
+)
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.eligibility import Eligibility
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
+from fedlap.protocol.job import JobDescriptor, create_descriptor
+from fedlap.protocol.key_holder_messages import PolicyReply
+from fedlap.protocol.manifest import ManifestChain
+from fedlap.protocol.operator_messages import (
+    JobStatus,
+    JobSubmission,
+    VersionReference,
+    validate_idempotency_key,
+)
+from fedlap.protocol.periods import Periods
+from fedlap.storage.blobs import BlobStore
+from fedlap.storage.scratch import open_scratch_directory
+
+ReportProgress = Callable[[str, int, int | None], None]
+"""Receives a stage's name, its completed count, and its total count if that is known."""
+
+_POLL_INTERVAL_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class JobNotFinishedError(FedlapError):
+    """The job is paused or cancelled, or has not ended within the caller's timeout."""
+
+    code = "job_not_finished"
+
+    def __init__(self, status: JobStatus) -> None:
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        status = self.status
+        return (
+            f"job {status.job_id} has not finished: it is {status.phase} "
+            f"at version {status.latest_version} of {status.spec.rounds}. {status.reason}"
+        )
+
+
+@dataclass(frozen=True)
+class ExportedVersion:
+    job_id: str
+    version: int
+    manifest_digest: str
+    directory: str
+    is_signed: bool
+    round_count: int
+    is_finished: bool
+    """`version` is that of the job's last round."""
+
+
+def ignore_progress(stage: str, completed_count: int, total_count: int | None) -> None:
+    pass
+
+
+async def resolve_version(client: OperatorClient, reference: str) -> tuple[JobStatus, int]:
+    job_id, version = parse_version_reference(reference)
+    status = await client.get_job(job_id)
+    if status.spec.kind == "evaluation":
+        raise InvalidInputError(
+            f"job {job_id} is an evaluation, and has no model: name {status.spec.candidate}"
+        )
+    if version is not None and version > status.latest_version:
+        raise NotFoundError(f"job {job_id} has versions 0 to {status.latest_version}, not {version}")
+    return status, status.latest_version if version is None else version
+
+
+async def get_cluster_policy(
+    client: OperatorClient,
+    account: str | None,
+    origin_id: str | None = None,
+    eligibility: Eligibility | None = None,
+    periods: Periods = (),
+) -> PolicyReply | None:
+    try:
+        return await client.get_policy(account, origin_id, eligibility, periods)
+    except InvalidInputError:
+        return None  # The cluster has no key holders.
+
+
+async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
+    """Return the job in `path` as it would run if it were submitted with `origin`."""
+    status, version = await resolve_version(client, origin)
+    with open_scratch_directory() as directory:
+        store = BlobStore(directory, is_durable=False)
+        await client.download_blob(status.descriptor_digest, store)
+        earlier = decode_message(store.read_blob(status.descriptor_digest), JobDescriptor)
+    account = earlier.guarantee.account if earlier.guarantee else None
+    spec, _ = load_job_file(path)
+    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.layout, f"{status.job_id}@{version}")
+    return plan_job(
+        job,
+        await get_cluster_policy(client, account, status.job_id, spec.eligibility, periods=spec.periods),
+        earlier,
+    )
+
+
+async def validate_evaluation(client: OperatorClient, path: Path) -> JobDescriptor:
+    """Return the evaluation job in `path` as it would run."""
+    check = await client.check_submission(
+        JobSubmission(f"job-{secrets.token_hex(8)}", load_job_file(path)[0])
+    )
+    assert check.descriptor is not None
+    return check.descriptor
+
+
+async def submit_job_file(
+    client: OperatorClient,
+    path: Path,
+    origin: str | None = None,
+    report_progress: ReportProgress = ignore_progress,
+    inspect_model: InspectModel | None = None,
+    *,
+    idempotency_key: str | None = None,
+    after_job_id: str | None = None,
+) -> JobStatus:
+    """Submit the job in `path`. It starts from the version `origin` if given, else from the file's model.
+
+    For the shipped trainer, pass fedlap.training.inspection.inspect_model as `inspect_model`.
+    A repetition with the same `idempotency_key` returns the status of the first job, and creates none.
+    The job stays queued until `after_job_id` and the job of `origin` have ended.
+    """
+    validate_idempotency_key(idempotency_key)
+    spec, model = load_job_file(path)
+    job_id = f"job-{secrets.token_hex(4)}"
+    if origin is not None:
+        status, version = await resolve_version(client, origin)
+        reference = VersionReference(status.job_id, version)
+        return await client.submit_job(
+            JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id)
+        )
+    if spec.kind == "evaluation":
+        return await client.submit_job(JobSubmission(job_id, spec, None, None, idempotency_key, after_job_id))
+    require_model(path, model)
+    await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
+    with open_scratch_directory() as directory:
+        store = BlobStore(directory, is_durable=False)
+        digests: list[str] = []
+
+        def write_blob(chunks: Iterable[Chunk]) -> str:
+            report_progress("Importing blobs", len(digests), None)
+            digests.append(store.write_chunks(chunks))
+            return digests[-1]
+
+        def get_blob_path(digest: str) -> Path:
+            report_progress("Uploading blobs", digests.index(digest), len(digests))
+            return store.get_path(digest)
+
+        imported_model = await asyncio.to_thread(import_job_model, path, write_blob, inspect_model)
+        submission = JobSubmission(job_id, spec, imported_model, None, idempotency_key, after_job_id)
+        return await client.submit_job(submission, get_blob_path)
+
+
+async def watch_job(client: OperatorClient, job_id: str) -> AsyncIterator[JobStatus]:
+    """Yield the job's status at intervals, until it is finished, cancelled or paused."""
+    while True:
+        status = await client.get_job(job_id)
+        yield status
+        if status.phase not in ("queued", "running"):
+            return
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+async def wait_for_job(
+    client: OperatorClient, job_id: str, timeout_seconds: float | None = None
+) -> JobStatus:
+    """Return the status of the finished job. Raise JobNotFinishedError if it stops or times out first."""
+    start_time = time.monotonic()
+    async for status in watch_job(client, job_id):
+        if status.phase == "finished":
+            return status
+        if timeout_seconds is not None and time.monotonic() - start_time >= timeout_seconds:
+            break
+    raise JobNotFinishedError(status)
+
+
+async def export_job(
+    client: OperatorClient,
+    reference: str,
+    output_directory: Path,
+    report_progress: ReportProgress = ignore_progress,
+    *,
+    include_history: bool = False,
+) -> ExportedVersion:
+    """Download, verify and export `reference`, which is JOB or JOB@VERSION. Warn if it is unfinished."""
+    export = await download_version(
+        client, reference, output_directory, report_progress, include_history=include_history
+    )
+    warn_if_unfinished(export.version, export.round_count)
+    return export
+
+
+def warn_if_unfinished(version: int, round_count: int) -> None:
+    if version != round_count:
+        logger.warning(describe_unfinished_version(version, round_count))
+
+
+async def download_chain(
+    client: OperatorClient,
+    status: JobStatus,
+    version: int,
+    store: BlobStore,
+    list_blobs: Callable[[ManifestChain, int], list[str]],
+    report_progress: ReportProgress,
+) -> ManifestChain:
+    """Leave in `store` exactly the job's chain up to `version`, and the blobs that `list_blobs` names."""
+    unused_digests = store.list_digests()
+
+    async def download_blobs(stage: str, digests: list[str]) -> None:
+        for index, digest in enumerate(digests):
+            report_progress(stage, index, len(digests))
+            unused_digests.discard(digest)
+            if not await asyncio.to_thread(store.verify_blob, digest):
+                await client.download_blob(digest, store)
+
+    manifest_digests = status.manifest_digests[: version + 1]
+    await download_blobs("Downloading manifests", [status.descriptor_digest, *manifest_digests])
+    chain = ManifestChain(store.read_blob(status.descriptor_digest))
+    for digest in manifest_digests:
+        chain.append_manifest(store.read_blob(digest))
+    await download_blobs("Downloading blobs", list_blobs(chain, version))
+    for digest in unused_digests:
+        store.delete_blob(digest)
+    return chain
+
+
+async def download_version(
+    client: OperatorClient,
+    reference: str,
+    output_directory: Path,
+    report_progress: ReportProgress = ignore_progress,
+    *,
+    include_history: bool = False,
+    cache: BlobStore | None = None,
+) -> ExportedVersion:
+    """Write an export of the version `reference`.
+
+    Blobs in `cache` are not downloaded again. Afterwards it holds only the blobs of this export.
+    """
+    with stage_export(output_directory) as directory:
+        status, version = await resolve_version(client, reference)
+        signature = await client.get_signature(status.job_id, version)
+        store = cache or BlobStore(directory.parent / "blobs", is_durable=False)
+        list_blobs = partial(list_export_blobs, include_history=include_history)
+        chain = await download_chain(client, status, version, store, list_blobs, report_progress)
+        report_progress("Rebuilding blocks", 0, None)
+        await asyncio.to_thread(
+            write_export,
+            chain,
+            version,
+            store.get_path,
+            directory,
+            include_history=include_history,
+            signature=signature,
+            privacy=describe_privacy(chain.descriptor),
+        )
+    return ExportedVersion(
+        job_id=status.job_id,
+        version=version,
+        manifest_digest=chain.head_digest,
+        directory=str(output_directory),
+        is_signed=signature is not None,
+        round_count=status.spec.rounds,
+        is_finished=version == status.spec.rounds,
+    )
+
+
+async def fetch_models(
+    client: OperatorClient, references: list[str], parent_directory: Path, report_progress: ReportProgress
+) -> dict[str, Path]:
+    """Export each of `references` below `parent_directory`, and return the directories."""
+    directories = {reference: parent_directory / str(index) for index, reference in enumerate(references)}
+    cache = BlobStore(parent_directory / "blobs", is_durable=False)
+    for reference, directory in directories.items():
+        await download_version(client, reference, directory, report_progress, cache=cache)
+    return directories
