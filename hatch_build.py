@@ -1,6 +1,5 @@
 """Build hook: compiles the kernels, so that the first start after an installation need not."""
 
-import os
 import subprocess
 import sys
 import tempfile
@@ -23,6 +22,5 @@ class KernelHook(BuildHookInterface):
         self._directory.cleanup()
 
     def _run_module(self, *arguments: str) -> None:
-        search_path = os.pathsep.join(filter(None, [str(Path(self.root, "src")), os.getenv("PYTHONPATH")]))
-        environment = os.environ | {"PYTHONPATH": search_path}
-        subprocess.run([sys.executable, "-m", *arguments], env=environment, check=True)
+        # Not PYTHONPATH: pip's build isolation removes the path of an existing editable installation from it.
+        subprocess.run([sys.executable, "-m", *arguments], cwd=Path(self.root, "src"), check=True)
