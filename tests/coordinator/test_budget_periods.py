@@ -46,6 +46,17 @@ async def test_a_continuation_in_a_new_month_gets_the_noise_of_the_first_job():
     assert "epsilon is at most 15.6" in statement and "has epsilon 7.59 left" in statement
 
 
+async def test_the_cumulative_epsilon_covers_unsampled_clients_after_the_limit_is_lowered():
+    async with run_planner(POLICY) as planner:
+        # Nobody is charged, so the ledger's sample is that of a large fleet which misses the job's clients.
+        await planner.run_job("first", released_count=0, periods=("2027-01",))
+        leader = planner.holders.leader
+        leader._policy = replace(leader._policy, policy=replace(POLICY, max_epsilon=2.0))
+        second = await planner.plan_job("second", periods=("2027-02",))
+
+    assert second.guarantee.cumulative_epsilon >= compute_epsilon(MAX_COST + compute_max_cost(2.0))
+
+
 @pytest.mark.parametrize(
     ("periods", "is_accepted"),
     [(("2027-02",), False), (("2027-03", "2027-01"), False), (("2027-03", "undated"), True)],

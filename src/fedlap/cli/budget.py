@@ -1,5 +1,7 @@
 """`fedlap budget`: the clients' privacy budgets."""
 
+import math
+from collections.abc import Callable
 from typing import Annotated
 
 import typer
@@ -33,8 +35,15 @@ def show_budgets(
     typer.echo(f"{'Chats':<10}  {'Charged clients':>15}  {'Left: median':>12}  {'least':>6}")
     for item in budgets.remaining:
         name, count = item.period or "all", item.charged_count
-        typer.echo(f"{name:<10}  {count:>15,}  {item.median_epsilon:>12.2f}  {item.min_epsilon:>6.2f}")
-    if budgets.cumulative_epsilon is not None:
-        typer.echo(
-            f"Over all jobs and periods, a client's epsilon is at most {budgets.cumulative_epsilon:.2f}."
+        median, least = (
+            _format_epsilon(left, math.floor) for left in (item.median_epsilon, item.min_epsilon)
         )
+        typer.echo(f"{name:<10}  {count:>15,}  {median:>12}  {least:>6}")
+    if budgets.cumulative_epsilon is not None:
+        bound = _format_epsilon(budgets.cumulative_epsilon, math.ceil)
+        typer.echo(f"Over all jobs and periods, a client's epsilon is at most {bound}.")
+
+
+def _format_epsilon(epsilon: float, round_hundredths: Callable[[float], int]) -> str:
+    """The inner rounding removes the error of the accountant's bisection."""
+    return f"{round_hundredths(round(100 * epsilon, 4)) / 100:.2f}"

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.masking.envelope import certify_envelope_key
 from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.codec.ring import Words
 from fedlap.key_holder.charge_runs import Charges, parse_charges
@@ -228,9 +229,13 @@ class KeyHolderLeader:
                 raise ConflictError(f"another descriptor already has this key of job {job.job_id}")
             if not self.store.cost_ledger.entry_set.digests.issuperset(request.origin_entry_digests):
                 raise UnavailableError("the key holders have lost costs since the job was planned")
-            account = descriptor.guarantee.account if descriptor.guarantee else None
+            account, budget_cost = None, 0.0
+            if guarantee := descriptor.guarantee:
+                # Jobs that name a period share its total limit. Any other job spends from its own account.
+                epsilon = self._policy.policy.total_epsilon if descriptor.spec.periods else guarantee.epsilon
+                account, budget_cost = guarantee.account, compute_max_cost(epsilon)
             job = replace(job, account=account, periods=descriptor.spec.periods)
-            await self.store.record_descriptor(job, request.descriptor)
+            await self.store.record_descriptor(job, request.descriptor, budget_cost)
 
     async def end_jobs(self, request: api.EndRequest) -> None:
         async with self._lock:

@@ -121,6 +121,8 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     issuer_counts: IssuerCounts = IssuerCounts()
     released_enrolled_count: int | None = None
     """The clients that had ever been enrolled at the latest release."""
+    max_budget_cost: float = 0.0
+    """The largest budget that any registered job could spend from, whatever the policy is now."""
 
     @property
     def enrolments(self) -> EnrolledCount:

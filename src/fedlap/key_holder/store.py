@@ -98,10 +98,11 @@ class KeyHolderStore:
         await self.write_state(replace(self.state, revocation_log=log.reference))
         await self._revocations.load_log(log.reference)
 
-    async def record_descriptor(self, job: JobKeyRecord, descriptor_bytes: bytes) -> None:
+    async def record_descriptor(self, job: JobKeyRecord, descriptor_bytes: bytes, budget_cost: float) -> None:
         """A repetition replaces a lost copy."""
         digest = await self._blobs.write_blob(descriptor_bytes)
-        await self.write_state(self.state.put_job(replace(job, descriptor_digest=digest)))
+        state = self.state.put_job(replace(job, descriptor_digest=digest))
+        await self.write_state(replace(state, max_budget_cost=max(state.max_budget_cost, budget_cost)))
 
     async def delete_jobs(self, keys: Collection[EnvelopeKey]) -> None:
         """One record deletes the keys, and moves the costs of their open rounds to the ledger."""

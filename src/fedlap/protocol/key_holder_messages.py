@@ -69,6 +69,8 @@ class RecordedCosts(Message, frozen=True):
     """All that any job has named."""
     budget_count: Count = 0
     """This many whole budgets cover every job, and one more job with the requested periods."""
+    max_budget_cost: float = 0.0
+    """The largest of the budgets that earlier jobs had."""
     max_cumulative_cost: float = 0.0
     """The highest cost of a sampled client over all periods."""
 

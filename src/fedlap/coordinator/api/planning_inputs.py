@@ -95,9 +95,10 @@ async def fetch_policy(
         costs = replace(costs, total_costs=(await predict_account_costs(None)).quantiles)
         max_cost = compute_max_cost(reply.policy.total_epsilon)
         is_new = bool(periods) and max(periods) not in recorded.periods
-        # The measured cost covers budgets that an earlier policy made larger.
-        bounds = recorded.budget_count * max_cost, recorded.max_cumulative_cost + is_new * max_cost
-        costs = replace(costs, periods=recorded.periods, max_cumulative_cost=max(bounds))
+        budget_costs = (recorded.budget_count - is_new) * max(max_cost, recorded.max_budget_cost)
+        # The measured cost covers the jobs of an earlier release or a merged directory.
+        cumulative_cost = max(budget_costs, recorded.max_cumulative_cost) + is_new * max_cost
+        costs = replace(costs, periods=recorded.periods, max_cumulative_cost=cumulative_cost)
     if origin_id is not None:
         digests = await find_ledger_entries(origin_id, state, leader.blobs, key_holders)
         costs = replace(costs, origin_entry_digests=digests)
