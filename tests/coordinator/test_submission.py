@@ -112,7 +112,7 @@ async def test_a_refused_submission_leaves_no_key_and_no_blob(tmp_path, monkeypa
             await submit_tiny_job(
                 operator, tmp_path / "model", SPEC, "invalid", block_count=1, parameter_count=100
             )
-        await submit_tiny_job(operator, tmp_path / "model", SPEC, "queued")
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "queued", after_job_id="running")
         with pytest.raises(ConflictError, match="already queued"):
             await submit_tiny_job(operator, tmp_path / "other", SPEC, "excess", parameter_count=4000)
     assert set().union(*key_tables) == {"running", "queued"}
@@ -162,7 +162,7 @@ async def test_a_model_that_would_fill_the_disk_is_refused_before_it_is_stored(t
         usage = usage._replace(free=2**20)
         with pytest.raises(ConflictError, match="does not fit"):
             await stage_bytes(operator, tmp_path, b"blob")
-        assert (await operator.submit_job(JobSubmission("stored", SPEC, model))).phase == "queued"
+        assert (await operator.submit_job(JobSubmission("stored", SPEC, model))).phase == "running"
 
 
 @pytest.mark.parametrize(

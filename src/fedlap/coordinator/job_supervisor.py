@@ -79,8 +79,10 @@ class JobSupervisor:
         def list_job_ids() -> list[str]:
             return [job.job_id for job in self._store.state.list_announced_jobs()]
 
+        # An earlier release started a job in a separate record, which its leader may not have written.
+        if start_queued_jobs(self._store.state) is not self._store.state:
+            await self._store.update_state(lambda state: state)
         await run_until_first_exit(
-            self._start_jobs(),
             self._rebalance_clients(),
             run_task_per_key(list_job_ids, self._supervise_job, self._store.changed),
         )
@@ -93,12 +95,6 @@ class JobSupervisor:
             return all(job.job_id in self.runners or job.job_id in self._failures for job in jobs)
 
         await self._changed.wait_until(is_loaded, timeout_seconds)
-
-    async def _start_jobs(self) -> None:
-        store = self._store
-        while True:
-            await store.changed.wait_until(lambda: start_queued_jobs(store.state) is not store.state)
-            await store.update_state(lambda state: start_queued_jobs(state, get_time()))
 
     async def _rebalance_clients(self) -> None:
         while True:

@@ -26,7 +26,6 @@ from fedlap.coordinator.state.service_state import (
     MAX_STARTED_JOBS,
     JobRecord,
     ServiceState,
-    start_queued_jobs,
 )
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
@@ -218,8 +217,6 @@ class Leader:
 def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:
     if awaited_jobs := state.list_unended_jobs(job.awaited_job_ids):
         return f"it starts after job {awaited_jobs[0].job_id}, which is {awaited_jobs[0].phase}"
-    if start_queued_jobs(state).get_job(job.job_id).phase != "queued":
-        return "the job is starting"
     return (
         f"at most {MAX_STARTED_JOBS} jobs can be running or paused, with a clients_per_round of "
         f"{MAX_STARTED_CLIENTS_PER_ROUND:,} together"

@@ -10,9 +10,10 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState, start_queued_jobs
 from fedlap.failpoints import current_round
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.device_messages import RecordPosition
@@ -36,6 +37,7 @@ class StateStore:
     """Serialises transitions. `state` only ever holds what is durable on a majority.
 
     The transitions that arrive during a write share the next one, so none waits longer for more jobs.
+    A queued job starts in the same record as the transition that permits it.
     """
 
     def __init__(self, leadership: Leadership, blobs: LocalBlobs, state: ServiceState) -> None:
@@ -111,7 +113,8 @@ class StateStore:
         state, errors = self.state, dict[int, Exception]()
         for index, update in enumerate(updates):
             try:
-                new_state = replace(update.transition(state), unlogged_entry_count=0)
+                new_state = start_queued_jobs(update.transition(state), get_time())
+                new_state = replace(new_state, unlogged_entry_count=0)
                 state = record_changes(state, new_state, update.actor, time.time())
             except Exception as error:
                 errors[index] = error
