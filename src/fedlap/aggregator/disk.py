@@ -29,6 +29,17 @@ class DiskLimits(NamedTuple):
     cache_bytes: int
 
 
+def _sum_model_bytes(layouts: Sequence[ModelLayout]) -> int:
+    return sum(item.size_bytes for layout in layouts for item in (*layout.blocks, *layout.stored_assets))
+
+
+def _list_cached_layouts(state: AggregatorState) -> list[ModelLayout]:
+    """An ended job serves only its final version, so all of them fit the cache of the largest."""
+    jobs = [catalog.job for catalog in state.list_viewed_catalogs()]
+    open_layouts = [job.layout for job in jobs if state.is_job_open(job.job_id)]
+    return max([open_layouts, *([job.layout] for job in jobs)], key=_sum_model_bytes)
+
+
 def compute_disk_limits(
     layouts: Sequence[ModelLayout], available_bytes: int, spool_peak_bytes: int
 ) -> DiskLimits:
@@ -40,9 +51,7 @@ def compute_disk_limits(
     if not layouts:
         return DiskLimits(usable_bytes - max_cache_bytes, max_cache_bytes)
     block_sizes = [block.size_bytes for layout in layouts for block in layout.blocks]
-    model_bytes = sum(block_sizes) + sum(
-        asset.size_bytes for layout in layouts for asset in layout.stored_assets
-    )
+    model_bytes = _sum_model_bytes(layouts)
     min_cache_bytes = min(_CACHE_MIN_BLOCK_COUNT * max(block_sizes), max_cache_bytes)
     cache_bytes = min(_CACHE_MODEL_COUNT * model_bytes, max_cache_bytes, usable_bytes - spool_peak_bytes)
     return DiskLimits(usable_bytes - min_cache_bytes, max(cache_bytes, min_cache_bytes))
@@ -62,7 +71,7 @@ async def limit_disk_continuously(
         with contextlib.suppress(OSError):
             available_bytes = await asyncio.to_thread(measure_available_bytes)
             peak_bytes = sum(item.quota.peak_bytes for item in state.sessions.values() if item.rounds)
-            limits = compute_disk_limits([item.job.layout for item in catalogs], available_bytes, peak_bytes)
+            limits = compute_disk_limits(_list_cached_layouts(state), available_bytes, peak_bytes)
             state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
             cache.set_limit(limits.cache_bytes)
         state.update_quotas()
