@@ -73,7 +73,8 @@ def test_2000_clients_at_the_default_epsilon_give_an_interval_within_0_02_that_c
 ):
     job = plan_evaluation()
     difference, share, results = simulate_evaluations(job, mean, deviation, 1000, held_out_share)
-    assert job.guarantee.epsilon == 0.5 and max(item.error for item in results) <= 0.02
+    assert (job.guarantee.epsilon, job.guarantee.delta) == (0.5, 1e-7)
+    assert max(item.error for item in results) <= 0.02
     assert 0.935 <= np.mean([abs(item.difference - difference) <= item.error for item in results]) <= 0.98
     assert (
         0.935
@@ -82,11 +83,14 @@ def test_2000_clients_at_the_default_epsilon_give_an_interval_within_0_02_that_c
     )
 
 
-def test_no_update_exceeds_the_cost_that_it_pays():
+@pytest.mark.parametrize("uniform", [0.0, 0.999])
+@pytest.mark.parametrize("max_level", [8, 21, 4096])
+def test_no_update_exceeds_the_cost_that_it_pays(max_level, uniform):
     job = plan_evaluation()
-    rows = encode_differences(job, [*DIFFERENCES, math.inf, math.nan], uniform=0.999)
+    job = replace(job, masking=replace(job.masking, max_level=max_level, clip_level=max_level / 4))
+    rows = encode_differences(job, [None, *DIFFERENCES, math.inf, math.nan], uniform)
     cost = np.square(rows).sum(axis=1).max() / compute_statistics_deviation(job.masking) ** 2
-    assert cost == pytest.approx(compute_unit_costs(job)[0]) and cost <= compute_max_cost(0.5)
+    assert cost <= compute_unit_costs(job)[0] <= compute_max_cost(0.5, job.guarantee.delta)
     assert (rows[-2:] == rows[-3]).all()
 
 

@@ -18,8 +18,8 @@ from fedlap.protocol.statistics import ClientStatistics, RoundStatistics, Statis
 WORD_COUNTS = np.array(StatisticsFields(1, 1, 8, 1, 4, 4, 1, 4, 3, 3))
 NOISY_AMPLITUDES = np.array(StatisticsFields(0, 2, 4, 4, 8, 0, 8, 2, 2, 2))
 """In eighths of max_level."""
-COMPARISON_AMPLITUDES = StatisticsFields(evaluated_count=4, difference=8, squared_difference=4, step_share=4)
-"""Those of an evaluation job. They have the same norm, and so the same noise."""
+COMPARISON_AMPLITUDES = StatisticsFields(evaluated_count=8, difference=8, squared_difference=6, step_share=6)
+"""Those of an evaluation job. With _complement_fields, no update's norm exceeds a training update's."""
 FIELD_COUNT, SET_WORD_COUNT = len(WORD_COUNTS), int(WORD_COUNTS.sum())
 _FIRST_WORDS = np.cumsum(WORD_COUNTS) - WORD_COUNTS
 # A client that has diverged sends no loss, so no update has that field beside all the others.
@@ -100,6 +100,19 @@ def _create_fields(job: JobDescriptor, round_number: int, statistics: ClientStat
     return fields
 
 
+def _complement_fields(job: JobDescriptor, fields: StatisticsFields) -> StatisticsFields:
+    """A noisy evaluation sends 1 - x for two fields, which is 0 where the difference is at its limit.
+
+    They then add nothing to the largest norm. The function is its own inverse, also for sums.
+    """
+    if not (job.comparison and job.guarantee):
+        return fields
+    return fields._replace(
+        evaluated_count=fields.client_count - fields.evaluated_count,
+        squared_difference=fields.client_count - fields.squared_difference,
+    )
+
+
 def encode_statistics(
     job: JobDescriptor,
     round_number: int,
@@ -107,7 +120,8 @@ def encode_statistics(
     uniforms: Sequence[float] = (0.5,) * FIELD_COUNT,
 ) -> NDArray[np.int64]:
     """Return the words of the client's own set. Under a guarantee, `uniforms` in [0, 1) round the fields."""
-    scaled = np.array(_create_fields(job, round_number, statistics)) * _get_amplitudes(job)
+    fields = _complement_fields(job, _create_fields(job, round_number, statistics))
+    scaled = np.array(fields) * _get_amplitudes(job)
     if job.guarantee:
         words = np.zeros(SET_WORD_COUNT, np.int64)
         words[_FIRST_WORDS] = np.floor(scaled + uniforms)
@@ -145,6 +159,7 @@ def decode_statistics(
     set_sums = [decode_fields(job, words) for words in word_sums.reshape(-1, SET_WORD_COUNT)[:set_count]]
     if masking and masking.guarantee:
         set_sums = [sums._replace(client_count=update_count / set_count) for sums in set_sums]
+        set_sums = [_complement_fields(job, sums) for sums in set_sums]
         set_sums = [StatisticsFields(*(round(item, 2) for item in sums)) for sums in set_sums]
         noise_deviation = compute_statistics_deviation(masking) / max(masking.max_level // 8, 1)
     return RoundStatistics(
