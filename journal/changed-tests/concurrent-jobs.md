@@ -12,3 +12,7 @@
 | `deterministic/checks.py`: the record names a version's blobs | It follows index blobs, to which an ended job moves with its last commit |
 | `benchmarks/promise_check`: a client never returns to an earlier job | Only to one that a later job of the client continues, or that had ended before its submission |
 | `alerts_test.yml` | The series have `job_id`. New: paused jobs beside a running one raise no stall alert |
+| `test_backup.py`: the record lists the job's blob | It follows the record's indexes, where every ended job now is, and verifies each blob |
+| `test_job_commands.py`: a second job is queued | It is submitted with `--after`. A third one runs beside the first |
+| `test_job_failures.py`: a job continues an earlier one | It waits until that one has finished, which it now does beside the paused job |
+| `test_comparison.py`: the largest norm equals the paid cost | It is at most that cost, also without a difference, at three scales and both roundings |

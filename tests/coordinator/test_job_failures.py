@@ -58,6 +58,7 @@ async def test_an_extreme_job_that_an_earlier_release_accepted_pauses(
             return await count_live_aggregators(operator) == 2
 
         await wait_until(are_aggregators_live)
+        await wait_for_phase(operator, "first", "finished")
         await operator.submit_job(JobSubmission("next", SPEC, origin=VersionReference("first", 2)))
         await operator.control_job("extreme", "cancel")
         await wait_for_phase(operator, "next", "finished")

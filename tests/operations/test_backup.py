@@ -11,11 +11,13 @@ from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.operations.backups import backup
 from fedlap.operations.backups.backup import create_backup, restore_backup
 from fedlap.operations.cluster.provisioning import get_node_directory
+from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.log import BlobLog, Log
 from fedlap.replication.messages import EMPTY_RECORD, Fork, Lineage
 from fedlap.replication.state_files import COMMITTED_FILE_NAME, read_record, write_record
+from fedlap.replication.storage.blob_graph import Links
 from fedlap.storage.blobs import BlobStore
 from tests.support.cluster import provision_cluster, run_cluster
 
@@ -52,6 +54,15 @@ def commit_job(node_directory, index, lineage=LINEAGE, has_expired_jobs=True):
     return digest
 
 
+def list_referenced_blobs(directory):
+    """Return the blobs that the record protects from garbage collection. An ended job's are in an index."""
+    record, store = read_record(directory), BlobStore(directory / "blobs")
+    indexes = [decode_message(store.read_blob(digest), Links) for digest in record.indexes]
+    digests = {digest for links in (record, *indexes) for digest in links.blobs}
+    assert all(map(store.verify_blob, digests))
+    return digests
+
+
 def test_restore_keeps_revocations_and_the_position_of_the_backup(tmp_path, nodes):
     digest = commit_job(nodes[0], 1)
     create_backup(nodes[0], tmp_path / "backup")
@@ -59,7 +70,7 @@ def test_restore_keeps_revocations_and_the_position_of_the_backup(tmp_path, node
     assert (state.revocations, state.jobs[0].phase) == (Log(["subject:stolen"]), "cancelled")
     record = read_record(nodes[1] / "data")
     assert record.position == (7, 1) and record.lineage.forks == (Fork(LINEAGE.id, (7, 1)),)
-    assert record.blobs == (digest,) and BlobStore(nodes[1] / "data" / "blobs").verify_blob(digest)
+    assert list_referenced_blobs(nodes[1] / "data") == {digest}
     with pytest.raises(ConflictError, match="holds a record"):
         restore_backup(tmp_path / "backup", nodes[0])
 
@@ -130,7 +141,7 @@ def test_empty_old_or_corrupt_source_never_replaces_a_backup(tmp_path, nodes):
         create_backup(nodes[2], tmp_path / "backup")
     with pytest.raises(ConflictError, match="neither empty nor a backup"):
         create_backup(nodes[0], tmp_path)
-    assert read_record(tmp_path / "backup").blobs == (digest,)
+    assert list_referenced_blobs(tmp_path / "backup") == {digest}
 
 
 def test_corrupt_backup_restores_no_record(tmp_path, nodes):

@@ -113,18 +113,20 @@ async def test_the_custom_trainer_example_trains_exports_and_rolls_back(cluster,
 async def test_jobs_queue_pause_resume_and_cancel(cluster):
     create_checkpoint(Path("model"))
     Path("job.toml").write_text(JOB_TEXT + 'name = "[red]\\u001b[2J"')
-    first, second = [(await run_command("job", "submit", "job.toml")).strip() for _ in range(2)]
+    first = (await run_command("job", "submit", "job.toml")).strip()
+    second = (await run_command("job", "submit", "job.toml", "--after", first)).strip()
+    await run_command("job", "submit", "job.toml")
 
     async def has_phases(*phases):
         return phases == tuple(job["phase"] for job in json.loads(await run_command("job", "list", "--json")))
 
-    await wait_until(partial(has_phases, "running", "queued"))
+    await wait_until(partial(has_phases, "running", "queued", "running"))
     assert "[red]\\x1b[2J" in await run_command("job", "list")
     assert "paused" in await run_command("job", "pause", first)
     assert json.loads(await run_command("job", "watch", first, "--json", exit_code=1))["phase"] == "paused"
     assert "running" in await run_command("job", "resume", first)
     await run_command("job", "cancel", first)
-    await wait_until(partial(has_phases, "cancelled", "running"))
+    await wait_until(partial(has_phases, "cancelled", "running", "running"))
 
     chat_path = write_chats(Path("chats.jsonl"))
     evaluations = json.loads(await run_command("eval", "model", f"{second}@0", "--data", chat_path, "--json"))
