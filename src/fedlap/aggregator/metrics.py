@@ -1,9 +1,25 @@
 """Prometheus metrics of an aggregator."""
 
+from collections.abc import Iterator
+
 from prometheus_client import CollectorRegistry, Counter, Gauge
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
 
 from fedlap.aggregator.download.cache import FileCache
 from fedlap.aggregator.state import AggregatorState
+
+
+class _VersionCollector(Collector):
+    def __init__(self, state: AggregatorState) -> None:
+        self._state = state
+
+    def collect(self) -> Iterator[Metric]:
+        name, description = "fedlap_aggregator_latest_version", "The job's latest version that is served."
+        family = GaugeMetricFamily(name, description, labels=["job_id"])
+        for catalog in self._state.list_viewed_catalogs():
+            family.add_metric([catalog.job.job_id], catalog.chain.latest_version)
+        yield family
 
 
 class AggregatorMetrics:
@@ -11,6 +27,7 @@ class AggregatorMetrics:
         def create_counter(name: str, description: str, *labels: str) -> Counter:
             return Counter(f"fedlap_aggregator_{name}", description, labels, registry=registry)
 
+        registry.register(_VersionCollector(state))
         self.upload_replies = create_counter("upload_replies", "Upload replies by status.", "status")
         self.upload_refusals = create_counter("upload_refusals", "Refused uploads by reason.", "reason")
         self.upload_bytes = create_counter("upload_bytes", "Payload bytes spooled.")
@@ -37,11 +54,6 @@ class AggregatorMetrics:
                 "updates",
                 "Complete updates held.",
                 lambda: sum(len(each.contributions) for each in state.list_rounds()),
-            ),
-            (
-                "latest_version",
-                "Latest version of the view's newest job, or -1.",
-                lambda: next((item.chain.latest_version for item in state.list_viewed_catalogs()[::-1]), -1),
             ),
         ):
             Gauge(f"fedlap_aggregator_{name}", description, registry=registry).set_function(get_value)
