@@ -30,7 +30,8 @@ class DiskLimits(NamedTuple):
 
 
 def _sum_model_bytes(layouts: Sequence[ModelLayout]) -> int:
-    return sum(item.size_bytes for layout in layouts for item in (*layout.blocks, *layout.stored_assets))
+    block_bytes = sum(block.size_bytes for layout in layouts for block in layout.blocks)
+    return block_bytes + sum(asset.size_bytes for layout in layouts for asset in layout.stored_assets)
 
 
 def _list_cached_layouts(state: AggregatorState) -> list[ModelLayout]:
