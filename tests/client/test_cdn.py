@@ -5,6 +5,7 @@ import collections
 import contextlib
 import os
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -25,7 +26,6 @@ from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError
 from fedlap.security.certificates import create_certificate_authority, issue_certificate
 from fedlap.security.signed_urls import create_cdn_access
 from fedlap.transport.http_client import HttpClient, create_client_context
-from fedlap.transport.server import create_server_context
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
 from tests.support.cluster import reserve_port, run_cluster, wait_until
@@ -135,7 +135,8 @@ async def run_public_server(directory, monkeypatch, handler):
     monkeypatch.setenv("SSL_CERT_FILE", str(directory / "ca.pem"))
     runner = web.ServerRunner(web.Server(handler))
     await runner.setup()
-    context = create_server_context(directory / "chain.pem", directory / "key.pem")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(directory / "chain.pem", directory / "key.pem")
     await web.TCPSite(runner, "127.0.0.1", port, ssl_context=context).start()
     try:
         yield f"https://127.0.0.1:{port}"

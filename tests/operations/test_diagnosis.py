@@ -20,7 +20,8 @@ from fedlap.protocol.operator_messages import (
 from fedlap.protocol.privacy import PLAIN_PRIVACY
 from fedlap.runtime.config import load_node_config
 from fedlap.security.certificates import create_certificate_authority
-from fedlap.transport.server import create_server_context, serve_https
+from fedlap.transport.server import serve_https
+from fedlap.transport.tls.session import create_server_context
 from tests.coordinator.test_job_view import START_UNIX_SECONDS, create_job
 from tests.support.cluster import provision_cluster
 

@@ -19,8 +19,9 @@ from fedlap.security.certificates import create_certificate_authority
 from fedlap.security.files import load_node_credentials
 from fedlap.security.pem_files import read_certificates
 from fedlap.storage.blobs import BlobStore
-from fedlap.transport.server import create_response, create_server_context, serve_https
+from fedlap.transport.server import create_response, serve_https
 from fedlap.transport.server_identity import create_identity_route
+from fedlap.transport.tls.session import create_server_context
 from tests.support.certificates import install_own_certificate
 from tests.support.cluster import provision_cluster
 

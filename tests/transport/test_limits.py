@@ -177,7 +177,7 @@ async def test_backlog_is_served_newest_first_and_without_abandoned_connections(
     monkeypatch.setattr(
         listener,
         "TlsConnection",
-        lambda tls_socket, address, _: (started_ports.append(address[1]), tls_socket.close()),
+        lambda plain_socket, address, _: (started_ports.append(address[1]), plain_socket.close()),
     )
     # The event loop does not run between these connections, so all of them are in the backlog.
     peers = [socket.create_connection(("127.0.0.1", node.config.port)) for _ in range(40)]

@@ -15,7 +15,7 @@ from fedlap.security.certificates import create_certificate_authority
 from fedlap.transport import server
 from fedlap.transport.http_client import HttpClient, create_client_context
 from fedlap.transport.server import create_response, get_identity, read_message
-from fedlap.transport.tls import connection, transfers
+from fedlap.transport.tls import connection, listener
 from tests.support.cluster import wait_until
 
 PATHS_BY_ROLE = {
@@ -204,7 +204,7 @@ async def test_client_that_never_reads_its_replies_is_disconnected(servers, monk
     async def send_large_reply(request):
         return web.Response(body=bytes(2**26))
 
-    monkeypatch.setattr(transfers, "STALL_TIMEOUT_SECONDS", 0.3)
+    monkeypatch.setattr(listener, "STALL_TIMEOUT_SECONDS", 0.3)
     node = await servers.start_node([web.get("/v1/large", send_large_reply)])
     reader, _ = await servers.send_header(node, "GET /v1/large", "")
     assert b" 200 " in await reader.readline()

@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Any, cast
 
 import numba
+from llvmlite import ir
 from numba.core import types
 from numba.core.caching import FunctionCache, NullCache
 from numba.core.compiler import CompileResult
@@ -101,3 +102,18 @@ def store_int64(_typing_context: Any, address: Any, offset: Any, value: Any) -> 
         builder.store(arguments[2], pointer, align=1)
 
     return types.void(types.int64, types.int64, types.int64), generate_store
+
+
+@define_intrinsic
+def call_stream_function(_typing_context: Any, function: Any, stream: Any, data: Any, size: Any) -> Any:
+    """Call `int function(void *stream, void *data, int size)`. The first three arguments are addresses."""
+
+    def generate_call(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        integer, pointer = ir.IntType(32), ir.IntType(8).as_pointer()
+        function_type = ir.FunctionType(integer, (pointer, pointer, integer))
+        addresses = [builder.inttoptr(argument, pointer) for argument in arguments[1:3]]
+        callee = builder.inttoptr(arguments[0], function_type.as_pointer())
+        result = builder.call(callee, (*addresses, builder.trunc(arguments[3], integer)))
+        return builder.sext(result, arguments[0].type)
+
+    return types.int64(*[types.int64] * 4), generate_call

@@ -14,6 +14,7 @@ from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
 from fedlap.codec.sampling import add_candidate_samples, add_samples, combine_draws, locate_samples
+from fedlap.codec.stream_calls import repeat_stream_call
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
 
@@ -24,6 +25,7 @@ def compile_kernels() -> None:
     payload = encode_update(np.zeros(GROUP_PARAMETERS, np.float32), header, seed=0)
     chunk = view_bytes(payload)[HEADER_SIZE_BYTES:]
     measure_chunks(chunk, chunk.size, header.bits, GROUP_PARAMETERS)
+    repeat_stream_call(0, 0, chunk, 0, 0)
     sums = np.zeros(GROUP_PARAMETERS, np.int64)
     fold_updates(sums, 0, [payload], fraction_bits=0)
     add_packed_sums(sums, pack_sums(sums))

@@ -27,7 +27,8 @@ from fedlap.security.tokens import TokenIssuer, TokenKey, TokenVerifier
 from fedlap.storage.locks import lock_directory
 from fedlap.storage.toml_files import load_toml_file
 from fedlap.transport.access import PUBLIC, protect_route
-from fedlap.transport.server import create_response, create_server_context, read_message, serve_https
+from fedlap.transport.server import create_response, read_message, serve_https
+from fedlap.transport.tls.session import create_server_context
 
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**10
 # A problem's text names internal hosts, and anyone can send a request.

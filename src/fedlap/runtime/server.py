@@ -14,9 +14,10 @@ from fedlap.runtime.node import NodeContext
 from fedlap.security.pem_files import read_server_chain
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY, PUBLIC, protect_route
-from fedlap.transport.server import create_server_context, serve_https
+from fedlap.transport.server import serve_https
 from fedlap.transport.server_identity import create_identity_route
 from fedlap.transport.tls.listener import SocketFilter
+from fedlap.transport.tls.session import create_server_context
 
 _HEALTH_METRIC_PREFIXES = (
     "process_",

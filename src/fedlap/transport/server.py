@@ -4,13 +4,11 @@ import asyncio
 import contextlib
 import functools
 import logging
-import os
-import ssl
-from collections.abc import AsyncIterator, Iterable, Iterator
-from pathlib import Path
+from collections.abc import AsyncIterator, Iterable
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
+from OpenSSL import SSL
 from prometheus_client import CollectorRegistry, Gauge
 
 from fedlap.protocol.encoding import MessageT, decode_message, encode_message
@@ -18,8 +16,6 @@ from fedlap.protocol.errors import (
     InvalidInputError,
     UnavailableError,
 )
-from fedlap.security.certificates import encode_certificates
-from fedlap.security.pem_files import read_private_key_block, read_server_chain
 from fedlap.security.tokens import Identity
 from fedlap.transport.access import IDENTITY_KEY, PACER_KEY
 from fedlap.transport.header_limit import HeaderLimitingHandler
@@ -45,7 +41,7 @@ _SHUTDOWN_TIMEOUT_SECONDS = 0.1
 async def serve_https(
     routes: Iterable[web.RouteDef],
     address: tuple[str, int],
-    context: ssl.SSLContext,
+    context: SSL.Context,
     thread_count: int,
     metrics: CollectorRegistry,
     divert_socket: SocketFilter | None = None,
@@ -103,31 +99,6 @@ def create_response(message: object = None) -> web.Response:
     if message is None:
         return web.Response()
     return web.Response(body=encode_message(message), content_type="application/json")
-
-
-@contextlib.contextmanager
-def _open_pipe(text: str) -> Iterator[str]:
-    """`ssl` loads a chain or a key only from a path. A pipe has one, and needs no writable disk."""
-    read_descriptor, write_descriptor = os.pipe()
-    try:
-        with open(write_descriptor, "w") as pipe:
-            pipe.write(text)
-        yield f"/dev/fd/{read_descriptor}"
-    finally:
-        os.close(read_descriptor)
-
-
-def create_server_context(certificate_path: Path, key_path: Path) -> ssl.SSLContext:
-    chain = encode_certificates(read_server_chain(certificate_path, key_path))
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        with _open_pipe(chain) as chain_pipe, _open_pipe(read_private_key_block(key_path)) as key_pipe:
-            context.load_cert_chain(chain_pipe, key_pipe)
-    except ssl.SSLError as error:
-        raise InvalidInputError(f"TLS cannot use {certificate_path} with {key_path}: {error}") from error
-    # Session tickets add CPU time to every handshake, and a client's connections are long-lived.
-    context.num_tickets = 0
-    return context
 
 
 def _is_server_failure(record: logging.LogRecord) -> bool:

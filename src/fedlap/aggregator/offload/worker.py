@@ -29,8 +29,9 @@ from fedlap.protocol.errors import ErrorReply, InvalidInputError, Unauthenticate
 from fedlap.security.tokens import Identity, TokenVerifier
 from fedlap.transport.access import verify_bearer_token
 from fedlap.transport.header_limit import MAX_HEADER_SIZE_BYTES
-from fedlap.transport.server import MESSAGE_TIMEOUT_SECONDS, create_server_context
+from fedlap.transport.server import MESSAGE_TIMEOUT_SECONDS
 from fedlap.transport.tls.listener import TlsListener
+from fedlap.transport.tls.session import create_server_context
 
 _MIN_COMPRESSED_BYTES = 2**13
 _REQUEST_LINE_PATTERN = re.compile(rf"POST {CHECK_IN_PATH} HTTP/1\.[01]\r\n")

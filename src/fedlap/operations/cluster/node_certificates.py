@@ -7,6 +7,7 @@ from itertools import product
 from pathlib import Path
 
 from cryptography import x509
+from OpenSSL import SSL
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.runtime.config import NodeConfig
@@ -16,9 +17,10 @@ from fedlap.security.manifest_signatures import get_fingerprint
 from fedlap.security.pem_files import read_certificates
 from fedlap.storage.durable import SECRET_FILE_MODE, write_output_files
 from fedlap.transport.http_client import create_client_context
-from fedlap.transport.server import create_server_context
+from fedlap.transport.tls.session import create_server_context
 
 _MAX_HANDSHAKE_FLIGHTS = 4
+_MAX_FLIGHT_BYTES = 2**20
 _UNTRUSTED_CODES = (2, 18, 19, 20, 21)  # OpenSSL's X509_V_ERR values for a chain without a trusted root.
 
 
@@ -49,14 +51,20 @@ def validate_certificate_files(
                 ) from error
 
 
-def _simulate_handshake(server_context: ssl.SSLContext, client_context: ssl.SSLContext, host: str) -> None:
+def _simulate_handshake(server_context: SSL.Context, client_context: ssl.SSLContext, host: str) -> None:
     """Raise the SSLError with which a connection to `host` would fail."""
     request, response = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(response, request, server_hostname=host)
-    server = server_context.wrap_bio(request, response, server_side=True)
-    for endpoint in (client, server) * _MAX_HANDSHAKE_FLIGHTS:
+    server = SSL.Connection(server_context)
+    server.set_accept_state()
+    for _ in range(_MAX_HANDSHAKE_FLIGHTS):
         with contextlib.suppress(ssl.SSLWantReadError):
-            endpoint.do_handshake()
+            return client.do_handshake()
+        server.bio_write(request.read())
+        # The client learns of the server's failure from its alert.
+        with contextlib.suppress(SSL.Error):
+            server.do_handshake()
+        response.write(server.bio_read(_MAX_FLIGHT_BYTES))
     client.do_handshake()
 
 

@@ -1,20 +1,20 @@
-"""An asyncio transport over a non-blocking SSLSocket."""
+"""An asyncio transport over a non-blocking socket and its TLS session."""
 
 import asyncio
 import collections
 import contextlib
 import select
 import socket
-import ssl
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any, Protocol
 
-from fedlap.transport.tls.error_queue import clear_error_queue
+from OpenSSL import SSL
+
+from fedlap.transport.tls.session import RECORD_SIZE_BYTES, TlsSession
 from fedlap.transport.tls.workers import Step, TransferWorkers
 
-RECORD_SIZE_BYTES = 2**14
-"""The largest TLS record. One call of SSLSocket.recv or SSLSocket.send moves at most one record."""
-WOULD_BLOCK_ERRORS = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+STALL_TIMEOUT_SECONDS = 60.0
+"""A peer that moves no byte for this long is disconnected."""
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
 MAX_EXEMPT_CONNECTIONS_PER_SUBJECT = 20
 """A client needs eight for each direction, and one for check-ins."""
@@ -28,6 +28,8 @@ _FAILURE_EVENTS = select.EPOLLERR | select.EPOLLHUP
 
 
 class ConnectionOwner(Protocol):
+    context: SSL.Context
+    record_buffer: memoryview
     epoll: select.epoll
     handshake_epoll: select.epoll
     connections: dict[int, "TlsConnection"]
@@ -56,20 +58,21 @@ class TlsConnection(asyncio.Transport):
     Writing is paused whenever the kernel has not accepted all written bytes.
     """
 
-    def __init__(self, tls_socket: ssl.SSLSocket, peer_address: Any, owner: ConnectionOwner) -> None:
+    def __init__(self, plain_socket: socket.socket, peer_address: Any, owner: ConnectionOwner) -> None:
         super().__init__(
             {
-                "socket": tls_socket,
+                "socket": plain_socket,
                 "peername": peer_address,
-                "sockname": tls_socket.getsockname(),
-                "sslcontext": tls_socket.context,
+                "sockname": plain_socket.getsockname(),
+                "sslcontext": owner.context,
             }
         )
-        self.socket = tls_socket
+        self.socket = plain_socket
+        self.session = TlsSession(owner.context, plain_socket)
         self.owner = owner
         self.closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
-        self._descriptor = tls_socket.fileno()
+        self._descriptor = plain_socket.fileno()
         self._protocol: asyncio.Protocol | None = None
         self._unsent: collections.deque[memoryview] = collections.deque()
         self._flushed: asyncio.Future[None] | None = None
@@ -173,7 +176,6 @@ class TlsConnection(asyncio.Transport):
             self._send_close_notify()
 
     def abort(self) -> None:
-        clear_error_queue()
         if self._is_aborted:
             return
         self._is_aborted = self._is_closing = True
@@ -188,9 +190,9 @@ class TlsConnection(asyncio.Transport):
         if self._transfer is None:
             self._loop.call_soon(self._release_socket)
             return
-        # This ends the transfer at its next step. SSLSocket.shutdown would also detach TLS under the thread.
+        # This ends the transfer at its next step.
         with contextlib.suppress(OSError):
-            socket.socket.shutdown(self.socket, socket.SHUT_RDWR)
+            self.socket.shutdown(socket.SHUT_RDWR)
         self._transfer.add_done_callback(lambda _: self._release_socket())
 
     @contextlib.asynccontextmanager
@@ -220,11 +222,9 @@ class TlsConnection(asyncio.Transport):
 
     def _continue_handshake(self) -> None:
         try:
-            self.socket.do_handshake()
-        except WOULD_BLOCK_ERRORS as error:
-            self._set_event_mask(
-                select.EPOLLIN if isinstance(error, ssl.SSLWantReadError) else select.EPOLLOUT
-            )
+            self.session.continue_handshake()
+        except BlockingIOError:
+            self._set_event_mask(select.EPOLLOUT if self.session.is_write_blocked() else select.EPOLLIN)
             return
         self._timer.cancel()
         self._set_event_mask(None)
@@ -235,9 +235,9 @@ class TlsConnection(asyncio.Transport):
 
     def _read_records(self, protocol: asyncio.Protocol) -> None:
         records = []
-        with contextlib.suppress(*WOULD_BLOCK_ERRORS):
+        with contextlib.suppress(BlockingIOError):
             for _ in range(_READ_RECORDS_PER_CALLBACK):
-                records.append(self.socket.recv(RECORD_SIZE_BYTES))
+                records.append(self.session.read_record(self.owner.record_buffer))
                 # A short record usually ends a message, and the socket is polled again anyway.
                 if len(records[-1]) < RECORD_SIZE_BYTES:
                     break
@@ -252,8 +252,8 @@ class TlsConnection(asyncio.Transport):
         with cork_socket(self.socket) if is_bulk else contextlib.nullcontext():
             for _ in range(_WRITE_RECORDS_PER_CALLBACK):
                 try:
-                    sent_bytes = self.socket.send(self._unsent[0])
-                except WOULD_BLOCK_ERRORS:
+                    sent_bytes = self.session.write_record(self._unsent[0])
+                except BlockingIOError:
                     return
                 if remainder := self._unsent.popleft()[sent_bytes:]:
                     self._unsent.appendleft(remainder)
@@ -273,10 +273,8 @@ class TlsConnection(asyncio.Transport):
             self._send_close_notify()
 
     def _send_close_notify(self) -> None:
-        if self._transfer is None:
-            # unwrap() sends the alert, then raises because it cannot wait for the peer's.
-            with contextlib.suppress(OSError):
-                self.socket.unwrap()
+        if self._transfer is None and not self._is_aborted:
+            self.session.send_close_notify()
         self.abort()
 
     def _update_event_mask(self) -> None:
@@ -285,7 +283,7 @@ class TlsConnection(asyncio.Transport):
             return
         is_reading = self.is_reading()
         self._set_event_mask((select.EPOLLIN if is_reading else 0) | (select.EPOLLOUT if self._unsent else 0))
-        if is_reading and self.socket.pending():
+        if is_reading and self.session.has_decrypted_bytes():
             # A transfer ended within a record. epoll does not see the rest, which is already decrypted.
             self._loop.call_soon(self.handle_events, select.EPOLLIN)
 
@@ -302,6 +300,7 @@ class TlsConnection(asyncio.Transport):
 
     def _release_socket(self) -> None:
         del self.owner.connections[self._descriptor]
+        self.session.close()
         self.socket.close()
         self.closed.set()
         if self._flushed is not None:

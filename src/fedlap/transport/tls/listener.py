@@ -6,13 +6,14 @@ import logging
 import resource
 import select
 import socket
-import ssl
 from collections import Counter, OrderedDict, deque
 from collections.abc import AsyncIterator, Callable
 from typing import Any
 
-from fedlap.transport.tls import transfers
-from fedlap.transport.tls.connection import TlsConnection
+from OpenSSL import SSL
+
+from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS, TlsConnection
+from fedlap.transport.tls.session import RECORD_SIZE_BYTES
 from fedlap.transport.tls.workers import TransferWorkers
 
 _LISTEN_BACKLOG = 65_535  # The kernel caps it at net.core.somaxconn.
@@ -24,7 +25,7 @@ _STARTS_PER_CALLBACK = 16
 # While handshakes queue up, new connections wait without TLS state, where a timeout wastes no work.
 _SATURATED_STARTS_PER_CALLBACK = 2
 _ACCEPT_RETRY_SECONDS = 0.5
-# Each TLS record passes through the interpreter lock, so more threads only contend for it.
+# This many saturate a link of 25 Gbit/s, and more would only contend for the interpreter lock.
 _MAX_WORKER_COUNT = 4
 
 SocketFilter = Callable[[socket.socket], bool]
@@ -39,7 +40,7 @@ class TlsListener:
     def __init__(
         self,
         create_protocol: Callable[[], asyncio.Protocol],
-        context: ssl.SSLContext,
+        context: SSL.Context,
         thread_count: int,
         divert_socket: SocketFilter | None = None,
     ) -> None:
@@ -55,7 +56,9 @@ class TlsListener:
         self.senders = TransferWorkers(min(thread_count, _MAX_WORKER_COUNT), select.EPOLLOUT)
         self.inline_receivers = TransferWorkers(0, select.EPOLLIN)
         self.inline_senders = TransferWorkers(0, select.EPOLLOUT)
-        self._context = context
+        self.context = context
+        self.record_buffer = memoryview(bytearray(RECORD_SIZE_BYTES))
+        """For the reads on the event loop."""
         self._divert_socket = divert_socket
         self._max_connection_count = _get_max_connection_count()
         self._sockets: list[socket.socket] = []
@@ -84,7 +87,7 @@ class TlsListener:
             listening_socket.setblocking(False)
             listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             # Accepted sockets inherit it. It drops a peer that leaves a reply unread or unacknowledged.
-            stall_milliseconds = int(1000 * transfers.STALL_TIMEOUT_SECONDS)
+            stall_milliseconds = int(1000 * STALL_TIMEOUT_SECONDS)
             listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, stall_milliseconds)
             if self._divert_socket is not None:
                 listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
@@ -168,14 +171,11 @@ class TlsListener:
             min(_SATURATED_STARTS_PER_CALLBACK if is_saturated else _STARTS_PER_CALLBACK, len(self._waiting))
         ):
             plain_socket, peer_address = self._waiting.pop()
-            # wrap_socket takes over the descriptor. It fails if the peer has already reset the connection.
-            with plain_socket, contextlib.suppress(OSError):
-                if not _has_peer_closed(plain_socket):
-                    plain_socket.setblocking(False)
-                    tls_socket = self._context.wrap_socket(
-                        plain_socket, server_side=True, do_handshake_on_connect=False
-                    )
-                    TlsConnection(tls_socket, peer_address, self)
+            if _has_peer_closed(plain_socket):
+                plain_socket.close()
+            else:
+                plain_socket.setblocking(False)
+                TlsConnection(plain_socket, peer_address, self)
         self._handshake_starter = self._loop.call_soon(self._start_handshakes) if self._waiting else None
 
 
@@ -196,7 +196,7 @@ async def listen_tls(
     create_protocol: Callable[[], asyncio.Protocol],
     host: str,
     port: int,
-    context: ssl.SSLContext,
+    context: SSL.Context,
     thread_count: int,
     divert_socket: SocketFilter | None = None,
 ) -> AsyncIterator[None]:

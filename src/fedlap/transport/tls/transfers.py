@@ -4,17 +4,16 @@ import asyncio
 import contextlib
 import os
 import socket
-import threading
 from collections.abc import Callable
-from typing import Any, ClassVar
+from typing import ClassVar
 
+from fedlap.codec.kernels import view_bytes
+from fedlap.codec.stream_calls import repeat_stream_call
 from fedlap.protocol.errors import IntegrityError
-from fedlap.transport.tls.connection import RECORD_SIZE_BYTES, WOULD_BLOCK_ERRORS, TlsConnection, cork_socket
+from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS, TlsConnection, cork_socket
+from fedlap.transport.tls.session import READ_FUNCTION_ADDRESS, RECORD_SIZE_BYTES, WRITE_FUNCTION_ADDRESS
 from fedlap.transport.tls.socket_memory import compute_buffer_share, has_tcp_memory
 from fedlap.transport.tls.workers import BUFFER_SIZE_BYTES, TransferWorkers
-
-STALL_TIMEOUT_SECONDS = 60.0
-"""A peer that moves no byte for this long is disconnected."""
 
 MAX_INLINE_BYTES = 2**20
 """The event loop moves a payload of up to this size: threads would spend more on the interpreter lock.
@@ -31,10 +30,6 @@ _FIRST_MARK_BYTES = RECORD_SIZE_BYTES + 512
 _TAIL_BYTES = 2**17
 _FILE_READ_BYTES = 2**18
 _SO_BUF_LOCK = 72
-
-# Every TLS record releases and takes the interpreter lock, which costs a context switch if another
-# thread does the same. Under this lock a thread moves a whole buffer of records without that contention.
-_record_lock = threading.Lock()
 
 
 class _Transfer:
@@ -63,6 +58,17 @@ class _Transfer:
                 self._connection.abort()
                 raise ConnectionResetError(str(error)) from error
             raise error
+
+    def _move_records(
+        self, function_address: int, buffer: memoryview, min_size_bytes: int
+    ) -> tuple[int, int, OSError | None]:
+        """Return the bytes and the records that were moved, and the error that preceded `min_size_bytes`."""
+        session = self._connection.session
+        size_bytes, record_count, result = repeat_stream_call(
+            function_address, session.address, view_bytes(buffer), min_size_bytes, _MAX_RECORDS_PER_BUFFER
+        ).tolist()
+        self.remaining_bytes -= size_bytes
+        return size_bytes, record_count, None if result > 0 else session.create_error(result)
 
     def _run_step(self, buffer: memoryview) -> bool:
         raise NotImplementedError
@@ -109,28 +115,16 @@ class Reception(_Transfer):
 
     def _read_buffer(self, buffer: memoryview) -> bool:
         """Consume up to one buffer of whole records. Return whether more may be ready."""
-        size_bytes = record_count = 0
         # A record that is read in part would stay in OpenSSL, where epoll does not see it.
-        last_offset = len(buffer) - (1 if len(buffer) == self.remaining_bytes else RECORD_SIZE_BYTES)
-        read: Callable[..., Any] = self._socket.read
-        is_readable = True
-        try:
-            with _record_lock:
-                while size_bytes <= last_offset and record_count < _MAX_RECORDS_PER_BUFFER:
-                    count = read(RECORD_SIZE_BYTES, buffer[size_bytes:])
-                    if not count:
-                        raise ConnectionResetError("the connection closed within the body")
-                    size_bytes += count
-                    record_count += 1
-        except WOULD_BLOCK_ERRORS:
-            is_readable = False
-        finally:
-            # Bytes that preceded a failure are kept, so that the sender can resume after them.
-            self.remaining_bytes -= size_bytes
-            if size_bytes:
-                self._consume(buffer[:size_bytes])
+        min_size_bytes = len(buffer) - (0 if len(buffer) == self.remaining_bytes else RECORD_SIZE_BYTES - 1)
+        size_bytes, record_count, error = self._move_records(READ_FUNCTION_ADDRESS, buffer, min_size_bytes)
+        # Bytes that preceded a failure are kept, so that the sender can resume after them.
+        if size_bytes:
+            self._consume(buffer[:size_bytes])
+        if isinstance(error, ConnectionError):
+            raise error
         self._connection.count_records(record_count, size_bytes)
-        return is_readable
+        return error is None
 
     def _update_low_water_mark(self) -> None:
         if self.remaining_bytes > _TAIL_BYTES and not self._is_small_range:
@@ -188,23 +182,18 @@ class FileTransmission(_Transfer):
                 self._socket.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, lock_flags)
 
     def _run_step(self, buffer: memoryview) -> bool:
-        write = self._socket.write
         self._limit_send_buffer()
-        try:
-            with cork_socket(self._socket):
-                for _ in range(_BUFFERS_PER_STEP):
-                    if not self.remaining_bytes:
-                        break
-                    # After a blocked write, this reads the same bytes again, as OpenSSL requires.
-                    data = self._read_file(buffer[: min(self.remaining_bytes, _FILE_READ_BYTES)])
-                    with _record_lock:
-                        while data:
-                            sent_bytes = write(data)
-                            self.remaining_bytes -= sent_bytes
-                            FileTransmission.total_sent_bytes += sent_bytes
-                            data = data[sent_bytes:]
-        except WOULD_BLOCK_ERRORS:
-            return False
+        error = None
+        with cork_socket(self._socket):
+            for _ in range(_BUFFERS_PER_STEP):
+                if error or not self.remaining_bytes:
+                    break
+                # After a blocked write, this reads the same bytes again, as OpenSSL requires.
+                data = self._read_file(buffer[: min(self.remaining_bytes, _FILE_READ_BYTES)])
+                sent_bytes, _, error = self._move_records(WRITE_FUNCTION_ADDRESS, data, len(data))
+                FileTransmission.total_sent_bytes += sent_bytes
+        if isinstance(error, ConnectionError):
+            raise error
         return not self.remaining_bytes
 
     def _read_file(self, buffer: memoryview) -> memoryview:

@@ -10,8 +10,6 @@ import time
 from collections.abc import Callable
 from typing import ClassVar
 
-from fedlap.transport.tls.error_queue import clear_error_queue
-
 Step = Callable[[memoryview], bool]
 """Moves the bytes that are ready, using the thread's buffer. Returns True when the transfer is complete."""
 
@@ -115,7 +113,6 @@ class TransferWorkers:
                 self._epoll.modify(descriptor, self._event_mask)
                 return
         except Exception as error:
-            clear_error_queue()
             failure = error
         self._epoll.unregister(descriptor)
         result = self._transfers.pop(descriptor).result
