@@ -7,7 +7,7 @@ from aiohttp import web
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.transport.tls import transfers
-from fedlap.transport.tls.connection import TlsConnection
+from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS, TlsConnection
 
 Consumer = Callable[[memoryview], None]
 
@@ -53,7 +53,7 @@ async def receive_body(request: web.Request, max_size_bytes: int, consume: Consu
 async def _receive_from_parser(request: web.Request, max_size_bytes: int, consume: Consumer) -> None:
     size_bytes = 0
     while True:
-        async with asyncio.timeout(transfers.STALL_TIMEOUT_SECONDS):
+        async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
             data = await request.content.readany()
         if not data:
             return
