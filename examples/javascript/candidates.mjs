@@ -1,6 +1,6 @@
 // The candidate sums of the range check, and their tags (docs/formats.md, "Candidate sums").
 
-import { createCipheriv, createHash, createHmac, hkdfSync } from "node:crypto";
+import { createCipheriv, createHash, hkdfSync } from "node:crypto";
 
 export const SUM_COUNT = 32;
 export const GROUP_SIZE = 4;
@@ -52,10 +52,12 @@ export function computeWorstRms(sums) {
 
 export function computeTagTable(maskedSums, ringBits, maskSeed) {
   const [key, modulus] = [Buffer.from(hkdfSync("sha256", maskSeed, "", "range tags", 16)), 2 ** ringBits];
+  const cipher = createCipheriv("aes-128-ecb", key, null);
   const tags = Array.from(maskedSums, (sum, index) => {
-    const message = Buffer.from([index % SUM_COUNT, Math.floor(index / SUM_COUNT), 0, 0, 0, 0]);
+    const message = Buffer.alloc(16);
+    message.set([index % SUM_COUNT, Math.floor(index / SUM_COUNT)]);
     message.writeUInt32LE(((sum % modulus) + modulus) % modulus, 2);
-    return createHmac("sha256", key).update(message).digest().subarray(0, 4);
+    return cipher.update(message).subarray(0, 4);
   });
   return Buffer.concat(tags);
 }

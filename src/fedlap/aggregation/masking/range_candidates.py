@@ -7,10 +7,9 @@ See journal/bugs/E2-range-verdict.md.
 """
 
 import hashlib
-import hmac
-import struct
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from fedlap.aggregation.masking.keystream import SEED_SIZE_BYTES, derive_seed, generate_words, sample_words
@@ -34,7 +33,7 @@ MEAN_SAMPLES_PER_SUM = 1024 * 2 / 3
 SAMPLE_COUNT = int(BLINDING_WORD_COUNT * MEAN_SAMPLES_PER_SUM)
 DRAW_COUNT = SAMPLE_COUNT + FIRST_VALUE_SUM - FIRST_STATISTICS_SUM
 """One draw for each sample, then one for each statistics word."""
-_TAGGED_FIELDS = struct.Struct("<BBI")
+_TAGGED_BLOCK = np.dtype([("index", "u1"), ("candidate", "u1"), ("sum", "<u4"), ("padding", "V10")])
 
 
 def select_candidates(seed: bytes) -> NDArray[np.uint8]:
@@ -80,22 +79,17 @@ def derive_tag_key(mask_seed: bytes) -> bytes:
 
 
 def compute_tags(tag_key: bytes, candidates: NDArray[np.uint8], masked_sums: UnsignedWords) -> bytes:
-    """Return the tags of one candidate of each sum."""
-    # Unlike hmac.digest, a copy keeps the interpreter lock, for which each tag would otherwise wait.
-    keyed_hmac, tags = hmac.new(tag_key, digestmod="sha256"), []
-    for index, fields in enumerate(zip(candidates.tolist(), masked_sums.tolist(), strict=True)):
-        (tag_hmac := keyed_hmac.copy()).update(_TAGGED_FIELDS.pack(index, *fields))
-        tags.append(tag_hmac.digest()[:TAG_SIZE_BYTES])
-    return b"".join(tags)
+    """Return the tags of rows of sums. On messages of one block, AES is a pseudorandom function."""
+    blocks = np.zeros(masked_sums.shape, _TAGGED_BLOCK)
+    blocks["index"], blocks["candidate"], blocks["sum"] = range(BLINDING_WORD_COUNT), candidates, masked_sums
+    ciphertext = Cipher(algorithms.AES(tag_key), modes.ECB()).encryptor().update(blocks.tobytes())
+    return np.frombuffer(ciphertext, np.uint8).reshape(blocks.size, -1)[:, :TAG_SIZE_BYTES].tobytes()
 
 
 def compute_tag_table(mask_seed: bytes, masked_sums: UnsignedWords) -> bytes:
     """Return the last bytes of an update, from the masked sums of compute_candidate_sums."""
-    tag_key = derive_tag_key(mask_seed)
-    return b"".join(
-        compute_tags(tag_key, np.full(BLINDING_WORD_COUNT, candidate, np.uint8), row)
-        for candidate, row in enumerate(masked_sums)
-    )
+    candidates = np.arange(CANDIDATE_COUNT, dtype=np.uint8)[:, None]
+    return compute_tags(derive_tag_key(mask_seed), candidates, masked_sums)
 
 
 def select_tags(tag_table: Buffer, seed: bytes) -> bytes:
