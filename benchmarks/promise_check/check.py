@@ -11,6 +11,7 @@ from benchmarks.promise_check.events import (
     CommandEnded,
     Event,
     StateCollected,
+    find_end_times,
     read_events,
 )
 from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
@@ -101,16 +102,11 @@ def _check_spools(history: History, events: list[Event]) -> Iterator[str]:
 
 def _list_predecessors(events: list[Event]) -> dict[str, set[str]]:
     """Return by job those that it continues, and those that had ended before its submission."""
-    end_times: dict[str, float] = {}
-    predecessors: dict[str, set[str]] = {}
+    end_times, predecessors = find_end_times(events), dict[str, set[str]]()
     for event in events:
-        if isinstance(event, StateCollected):
-            end_times = dict.fromkeys(event.chains, event.time) | end_times
-        elif isinstance(event, CommandEnded) and event.action == "submit":
+        if isinstance(event, CommandEnded) and event.action == "submit":
             ended_ids = {job_id for job_id, time in end_times.items() if time < event.start_time}
             predecessors.setdefault(event.job_id, {event.origin_id, *ended_ids})
-        elif isinstance(event, CommandEnded) and event.phase in ("finished", "cancelled"):
-            end_times.setdefault(event.job_id, event.time)
     return predecessors
 
 

@@ -1,6 +1,7 @@
 """What operators did and were told. The clients' and servers' records are in fedlap.simulation.history."""
 
 import secrets
+from collections.abc import Iterable
 from operator import attrgetter
 from pathlib import Path
 
@@ -70,3 +71,14 @@ def read_events(record_directory: Path) -> list[Event]:
     return sorted(
         (event for path in paths for event in decoder.decode_lines(path.read_bytes())), key=attrgetter("time")
     )
+
+
+def find_end_times(events: Iterable[Event]) -> dict[str, float]:
+    """Return by job the time of the first event that shows it as ended."""
+    end_times: dict[str, float] = {}
+    for event in events:
+        if isinstance(event, StateCollected):
+            end_times = dict.fromkeys(event.chains, event.time) | end_times
+        elif isinstance(event, CommandEnded) and event.phase in ENDED_PHASES:
+            end_times.setdefault(event.job_id, event.time)
+    return end_times

@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from benchmarks.promise_check.events import ENDED_PHASES, StateCollected, write_event
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload
 from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
@@ -23,6 +25,7 @@ from fedlap.protocol.operator_messages import JOBS_PATH, JobSubmission
 from fedlap.protocol.privacy import DEFAULT_EPSILON
 from fedlap.runtime.config import update_node_settings
 from fedlap.simulation import history as records
+from fedlap.simulation.audit.documents import ManifestDocument, decode_document
 from fedlap.simulation.audit.ledger import load_ledger
 from fedlap.simulation.history_files import History, HistoryWriter
 from fedlap.simulation.scenario import ClusterTable, FleetTable, ModelTable, Scenario
@@ -110,6 +113,7 @@ class JobCollector:
         self._operator = Operator(cluster_directory, record_directory)
         self._urls = list(self._requester.coordinator_urls)
         self._blobs: dict[str, bytes] = {}
+        self._documents: dict[str, str] = {}
         self._get_requester = functools.cache(lambda name: Requester(cluster_directory / f"{name}.toml"))
 
     def collect_evidence(self, should_replay: bool = True) -> None:
@@ -118,9 +122,8 @@ class JobCollector:
         for job in jobs:
             with ThreadPoolExecutor(4) as executor:
                 list(executor.map(self._download_version, job["manifest_digests"]))
-        documents = {digest: data.decode() for digest, data in self._blobs.items() if data.startswith(b'{"')}
         self._writer.flush_records(
-            records.ReplicaInspected(time.time(), "operator", documents, tuple(self._blobs))
+            records.ReplicaInspected(time.time(), "operator", self._documents, tuple(self._blobs))
         )
         entries: list[dict] = []
         while page := json.loads(self._read_path(f"{AUDIT_LOG_PATH}?start={len(entries)}"))["entries"]:
@@ -167,14 +170,14 @@ class JobCollector:
     def _download_version(self, manifest_digest: str) -> None:
         if not (data := self._download_blob(manifest_digest)):
             return
-        if change := (manifest := json.loads(data))["change"]:
-            for digest in filter(None, (change["patch"], change["contributors"], change.get("snapshot"))):
-                self._download_blob(digest)
-            return
-        self._download_blob(manifest["parent"])
+        manifest = msgspec.json.decode(data, type=ManifestDocument)
+        blobs = {digest: self._download_blob(digest) for digest in manifest.list_permanent_blobs()}
+        self._documents[manifest_digest] = data.decode()
+        if document := blobs[manifest.get_document_digest()]:
+            self._documents[manifest.get_document_digest()] = decode_document(document)
         (directory := self._record_directory / INITIAL_BLOB_DIRECTORY_NAME).mkdir(exist_ok=True)
-        for digest in manifest["blocks"]:
-            (directory / digest).write_bytes(self._download_blob(digest))
+        for digest in manifest.blocks if manifest.version == 0 else ():
+            (directory / digest).write_bytes(blobs[digest])
 
     def _replay_updates(self, job_id: str, history: History) -> None:
         urls = [peer.url for peer in load_topology(self._cluster_directory).aggregators]

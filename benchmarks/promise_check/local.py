@@ -13,6 +13,7 @@ from benchmarks.promise_check import backups, job
 from benchmarks.promise_check.http_requests import CheckError, Requester, record_errors
 from benchmarks.promise_check.operators import Operator
 from benchmarks.promise_check.server import choose_triggers, record_damage, record_restart
+from fedlap.codec.warm_up import compile_kernels
 from fedlap.operations.cluster.changes import create_cluster
 from fedlap.operations.cluster.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
@@ -83,6 +84,7 @@ class LocalRun:
         create_cluster(cluster, str(scenario.cluster.coordinators), "3", base_port, policy_options=options)
         job.write_profiles(cluster, scenario.fleet.clients_per_round)
         run.log_directory.mkdir()
+        compile_kernels()  # Otherwise each process compiles them, which outlasts the timeouts.
         self._requesters = {
             role: Requester(cluster / name / "operator.toml")
             for role, name in zip(_REPLICA_ROLES, ("", KEY_HOLDER_DIRECTORY_NAME), strict=True)

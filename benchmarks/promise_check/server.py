@@ -28,7 +28,7 @@ def choose_triggers(role: str, round_count: int, generator: random.Random) -> fr
     """Return one step of a commit for each of the next jobs. A fault at a random time rarely meets one."""
     steps = [step for phase in _PHASES_BY_ROLE.get(role, ()) for step in STEPS_BY_PHASE[phase]]
     return frozenset(
-        launcher.Trigger(generator.choice(steps), generator.randint(1, round_count), occurrence)
+        launcher.Trigger(generator.choice(steps), generator.randint(1, round_count), occurrence, job_id=None)
         for occurrence in range(1, 20 if steps and round_count else 0)
     )
 

@@ -17,9 +17,11 @@ from benchmarks.promise_check.events import (
     read_events,
 )
 from benchmarks.promise_check.job import JOB_ID
-from benchmarks.promise_check.job_histories import split_history
+from benchmarks.promise_check.job_histories import JobHistory, split_history
+from benchmarks.promise_check.refusals import RefusalChecker
+from fedlap.protocol.privacy import DEFAULT_EPSILON
 from fedlap.simulation import history as records
-from fedlap.simulation.audit.ledger import load_ledger
+from fedlap.simulation.audit.ledger import Ledger, load_ledger
 from fedlap.simulation.history_files import History
 from tests.support.cluster import reserve_base_port
 
@@ -180,3 +182,26 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
     )
     findings, _ = check_records(History(record_directory), events=[refusal, *read_events(record_directory)])
     assert findings == [f"refusal: the continuation of {JOB_ID} was refused, but its account has budget left"]
+
+
+def test_refusal_after_a_cancellation_is_checked_against_each_clients_updates(record_directory):
+    """The job has the policy's whole epsilon, and ended before any client was assigned."""
+    history = History(record_directory)
+    ledger = load_ledger(split_history(history)[JOB_ID])
+    masking = replace(ledger.job.masking, guarantee=replace(ledger.job.guarantee, epsilon=DEFAULT_EPSILON))
+    ledger = Ledger(ledger.descriptor_text, replace(ledger.job, masking=masking), ledger.versions[:1], {})
+    refusal = CommandEnded(
+        3.0, 2.0, "subject", "url", "submit", "next", 400, None, -1, "", "also covers", JOB_ID
+    )
+
+    def list_findings(cancellation_time):
+        cancellation = CommandEnded(
+            cancellation_time, 0.0, "other", "url", "cancel", JOB_ID, 200, "cancelled", 0
+        )
+        checker = RefusalChecker({JOB_ID: ledger}, {JOB_ID: JobHistory(history)}, [cancellation, refusal])
+        return list(checker.check_refusals(3, 0.0))
+
+    assert list_findings(1.0) == [
+        f"the continuation of {JOB_ID} was refused, but its account has budget left"
+    ]
+    assert list_findings(2.5) == []

@@ -1,6 +1,13 @@
 """The audit's own reading of the stored JSON documents. It imports nothing from fedlap.protocol."""
 
+import zlib
+
 import msgspec
+
+
+def decode_document(data: bytes) -> str:
+    """Return the JSON text of a blob, which may be compressed."""
+    return (data if data.startswith(b"{") else zlib.decompress(data)).decode()
 
 
 class JobSettings(msgspec.Struct, frozen=True):

@@ -3,14 +3,13 @@
 import hashlib
 import threading
 import time
-import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
-from fedlap.simulation.audit.documents import ManifestDocument, ReplicaRecord
+from fedlap.simulation.audit.documents import ManifestDocument, ReplicaRecord, decode_document
 from fedlap.simulation.audit.watcher_thread import run_watcher_thread
 from fedlap.simulation.history import ReplicaInspected, ReplicaObserved
 from fedlap.simulation.history_files import HistoryWriter
@@ -90,8 +89,7 @@ class ReplicaObserver:
             if manifest := self._read_manifest(digest):
                 referenced_digest = manifest.get_document_digest()
                 for name in {digest, referenced_digest} & intact_digests:
-                    data = (self._blob_directory / name).read_bytes()
-                    documents[name] = (data if data.startswith(b"{") else zlib.decompress(data)).decode()
+                    documents[name] = decode_document((self._blob_directory / name).read_bytes())
         return ReplicaInspected(time.time(), self._node_id, documents, tuple(intact_digests))
 
     def _list_live_blobs(self) -> set[str]:

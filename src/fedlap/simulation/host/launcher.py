@@ -26,11 +26,13 @@ from fedlap.simulation.scenario import JOB_ID
 
 
 class Trigger(msgspec.Struct, frozen=True):
-    """The `occurrence`-th time that one process reaches `step` for `round` of the main job."""
+    """The `occurrence`-th time that one process reaches `step` for `round` of the job `job_id`."""
 
     step: str
     round: int | None
     occurrence: int
+    job_id: str | None = JOB_ID
+    """None counts the steps of all jobs."""
 
 
 class LauncherOptions(msgspec.Struct, frozen=True):
@@ -80,7 +82,7 @@ def _install_faults(triggers: frozenset[Trigger], writer: HistoryWriter) -> None
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
     continuations = threading.Semaphore(0)
-    occurrences: Counter[tuple[str, int | None]] = Counter()
+    occurrences: Counter[tuple[str, int | None, str | None]] = Counter()
     fsync_gate = _FsyncGate(writer)
 
     def read_input() -> None:
@@ -93,12 +95,11 @@ def _install_faults(triggers: frozenset[Trigger], writer: HistoryWriter) -> None
         os.killpg(0, signal.SIGKILL)
 
     async def handle_step(step: str, round_number: int | None) -> None:
-        if failpoints.current_job_id.get() not in (JOB_ID, None):
-            return
-        occurrences[step, round_number] += 1
-        if (trigger := Trigger(step, round_number, occurrences[step, round_number])) in triggers:
-            os.write(report_pipe, msgspec.json.encode(trigger) + b"\n")
-            continuations.acquire()
+        for job_id in (failpoints.current_job_id.get() or JOB_ID, None):
+            occurrences[key := (step, round_number, job_id)] += 1
+            if (trigger := Trigger(step, round_number, occurrences[key], job_id)) in triggers:
+                os.write(report_pipe, msgspec.json.encode(trigger) + b"\n")
+                continuations.acquire()
 
     threading.Thread(target=read_input, daemon=True).start()
     failpoints.install_handler(handle_step)
