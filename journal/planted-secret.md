@@ -1,6 +1,6 @@
 # Measuring what a planted secret leaks
 
-[docs/privacy.md](../docs/privacy.md#measured-leakage) has the figures.
+[docs/privacy.md](../benchmarks/README.md#measured-leakage) has the figures.
 
 ## Release 0.2.0: one round
 

@@ -58,7 +58,7 @@ Besides the 15 falsified records in `tests/promise_check/`, five bugs were plant
 
 ## Results
 
-[docs/guarantees.md](../docs/guarantees.md#results) has the figures of the final code.
+[docs/guarantees.md](promise-check.md#results-of-release-030) has the figures of the final code.
 
 ### First check, after the fixes above
 
@@ -182,7 +182,7 @@ Two reports were the checker's own. `received` for a defective payload was right
 update of that client, and said so. Seed 2's `invalid` for a valid update followed a failed range check, after which a
 credential gets no second try. Its reason was not recorded, so it may instead have been the third finding above.
 
-Seeds 1 to 4 ran before the fix of `run_all`. Seeds 4 to 10 ran after it, and [the results](../docs/guarantees.md#results)
+Seeds 1 to 4 ran before the fix of `run_all`. Seeds 4 to 10 ran after it, and [the results](promise-check.md#results-of-release-030)
 count those. A seed fixes the faults but not their timing, so seed 4's pass does not show the fix; the tests do. In 4 of
 their 1,276 rounds the released updates were lost, and the block stayed unchanged.
 
@@ -301,3 +301,13 @@ follows the majority by 17 ms. The check itself does not measure offsets.
 - Large blocks with a large cohort: no run fills an aggregator's upload queue or exhausts its connection grants.
 - A continuation is planned with the clients' mean remaining budget. If that is very uneven, the job can still wait, and says why.
 - Half of a cohort, or one client when `clients_per_round` is at most 3, can still set long deadlines.
+
+## Results of release 0.3.0
+
+| | One busy machine | Nine virtual machines |
+|---|---|---|
+| Runs, with `--rounds 8` | 5 seeds: 3 and 5 coordinators | 2, with measured clock offsets subtracted |
+| Faults | 193 kills, 189 pauses, 108 damaged disks, 24 hung `fsync`, 21 deposed leaders | 38 power losses, also of all servers at once; 12 damaged disks, 12 partitions, 107 pauses inside commits |
+| Jobs; versions; counted updates | 72; 524; 59,122 | 59; 378; 44,041 |
+| Commands and reads; restores | 15,403; 5 | 10,886; 0 |
+| Violations | 0 | 0 |

@@ -12,7 +12,7 @@ The impossibility argument is sound only for failures that are close together. I
 | Witnesses | They also survive simultaneous failures, but three sites need three more voters per role, and the operator's nodes cannot witness for key holders. Not built |
 | A hand-over at a clean stop | Covers no crash. Exclusion on SIGTERM includes it |
 | Smaller quorums among the survivors | Changes P1. Not built |
-| **[Exclusion in two stages](../docs/replication.md#exclusion)** | No new machine, and it only removes quorums. A model reviewer had checked it in a bounded model without blobs or lineages |
+| **[Exclusion in two stages](../src/fedlap/replication/README.md#exclusion)** | No new machine, and it only removes quorums. A model reviewer had checked it in a bounded model without blobs or lineages |
 
 ## Why it is safe
 

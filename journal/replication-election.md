@@ -70,7 +70,7 @@ Coordinators on one host keep their default ports, three apart, so that a cluste
 | The leader sees a higher epoch, cannot write, or hears from no majority for 3 s | Its epoch ends. |
 | A write to the leader's disk hangs for 2 s, or if longer, four of those timeouts | It resigns, if the followers form a majority with working disks. Every replica probes its disk twice a second. |
 | For 1 s, too few followers can send the leader a request or download from it | It resigns. Each follower sends one request a second. |
-| [Links](../docs/aggregator.md#failed-and-slow-links) to the leader fail, unlike a follower's | It resigns. |
+| [Links](../src/fedlap/aggregator/README.md#failed-and-slow-links) to the leader fail, unlike a follower's | It resigns. |
 | A coordinator resigned for one of these causes in the last 5 minutes | It campaigns 1 s after the others, and `cluster status` shows the cause. |
 
 These timeouts count timer ticks, so they stretch when the counting process is starved of CPU.

@@ -6,7 +6,7 @@ clock, announced versions got other content. Status said "No problems".
 
 **Cause.** Records were ordered by position alone, and a new or restored cluster took its epoch from the clock. So whatever started last won.
 
-**Fix.** Each record names its [lineage](../../docs/replication.md#lineages). Replicas refuse the requests of another one, and only recovery changes it,
+**Fix.** Each record names its [lineage](../../src/fedlap/replication/README.md#lineages). Replicas refuse the requests of another one, and only recovery changes it,
 by the rules in `replication/lineage.py`. A running replica recovers again when its pre-vote shows that the others have left its lineage. The same
 mistake was in [aggregators and clients](A2-highest-epoch-taken-for-current.md) and in [backups](A4-backup-destroys-itself.md).
 

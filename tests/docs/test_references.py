@@ -10,8 +10,12 @@ from fedlap.cli.main import app
 from fedlap.protocol.job import JobSpec
 
 ROOT = Path(__file__).parents[2]
-README_DIRECTORIES = [".", "examples/javascript", "tests", "benchmarks/promise_check"]
-MANUAL_PAGES = [*(ROOT / name / "README.md" for name in README_DIRECTORIES), *sorted(ROOT.glob("docs/*.md"))]
+README_DIRECTORIES = [".", "examples/javascript", "tests", "benchmarks", "benchmarks/promise_check", "deploy"]
+MANUAL_PAGES = [
+    *(ROOT / name / "README.md" for name in README_DIRECTORIES),
+    *sorted(ROOT.glob("src/fedlap/*/README.md")),
+    *sorted(ROOT.glob("docs/*.md")),
+]
 ALL_PAGES = [
     *MANUAL_PAGES,
     ROOT / "CHANGELOG.md",

@@ -1,4 +1,4 @@
-"""Downloads through a CDN, with signed URLs. See docs/deployment.md#cdn."""
+"""Downloads through a CDN, with signed URLs. See deploy/README.md#cdn."""
 
 from typing import Annotated, Literal
 

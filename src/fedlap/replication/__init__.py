@@ -1,1 +1,1 @@
-"""One replicated record with its blobs: epochs, commit, recovery and election. See docs/replication.md."""
+"""One replicated record with its blobs: epochs, commit, recovery and election. See README.md here."""
