@@ -220,7 +220,7 @@ class Budgets:
                 len(revoked_hashes) << sample_bits,
                 periods=tuple(sorted({name for _, names in pairs for name in names})),
                 budget_count=len(budgets),
-                max_budget_cost=state.max_budget_cost,
+                max_budget_cost=state.max_budget_cost if pairs else 0.0,
                 max_cumulative_cost=max(
                     (sum_costs(item, account) for item in spendings.values()), default=0.0
                 ),
