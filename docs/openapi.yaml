@@ -770,6 +770,7 @@ components:
         noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
         statistics_share: {type: number, minimum: 0.001, maximum: 0.99, default: 0.5}
         budget_per_round: {type: number, minimum: 1.0e-12, maximum: 10000.0, default: 1.0}
+        planned_rounds: {type: integer, minimum: 1, maximum: 1000000000, default: 1000000000}
         spending_exponent: {type: number, minimum: 1, maximum: 100, default: 1.0}
         mean_norm: {type: number, minimum: 0.001, maximum: 1, default: 1.0}
         mean_rounds: {type: number, minimum: 1, maximum: 10000.0, default: 1.0}

@@ -24,6 +24,13 @@ A prototype with five fitted parameters, one of them the phone's speed, had reac
 | Spending three times as fast near the job's end | Within 0.002 |
 | A repeat of a block counts 0.3, 0.6, 2 or 4 times its price | 0.005 to 0.034 less |
 
+### The client spends the plan's budget, not its own
+
+The key holders also charge the open rounds of a cancelled job, which a client may never have paid. A continuation is planned from their smaller remainder, but the client divided its own larger one among the rounds.
+So they refused round 3 of 3, and the job stalled. With equal norms that could not happen, because a round's cost did not depend on the remainder.
+The descriptor now states `planned_rounds`, and a client spends its budget in parts of that many rounds, each within `planned_rounds` x `budget_per_round`. Every client on which the plan relies is then admitted to the planned rounds,
+whatever its own ledger says, and one with a larger budget starts another part. A limit of `budget_per_round` times the client's own number of rounds would have sufficed only for a client that can pay for every round of the job.
+
 ## The unit is the largest norm
 
 `clip_level` and `noise_multiplier` now refer to the cap, and `norm_factor` only lowers a norm. So the ring, the noise, the blinding, the range check and the policy's checks did not change.
@@ -32,7 +39,7 @@ The sum's divisor is `clients_per_round` x `mean_norm`, a planned constant: a di
 The range check does not follow the stated norm. Most of its limit is the blinding's allowance, and a harmful client would state the cap. It could also state 0 to take part for ever, so the key holders limit a subject's rounds as well as its cost.
 
 The statistics keep their amplitude, and cost a constant. Scaling them would have weighted every mean, and their amplitudes are as low as two levels.
-Their noise is independent, so they no longer pay for repeats. The test of the drawn noise still assumed their earlier norm, 112 instead of 172, and had passed within its tolerance.
+Their noise is independent, so they no longer pay for repeats. Their squared norm is 112. I once changed the test's constant to 172, and it passed with both, because the statistics are a small part of the total cost that it checked. Their noise now has its own test.
 
 ## Why epsilon still holds
 

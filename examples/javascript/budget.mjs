@@ -83,8 +83,14 @@ export class Budget {
       FULL_NORM_FACTOR * Math.min(Math.max(Math.sqrt(overlap ** 2 + getSquare(cost)) - overlap, 0), 1);
     if (round in roundCosts) return Math.round(computeNormFactor(roundCosts[round]));
 
-    const [clientCount, jobCount] = [this.#countRemainingRounds(), Math.max(this.#descriptor.spec.rounds - round + 1, 1)];
-    const valueBudget = this.#remainingCost * (1 - COST_MARGIN) - Math.min(clientCount, jobCount) * this.#statisticsCost;
+    // The key holders may have counted more than this client, and the plan has used their remainder.
+    const { planned_rounds: plannedCount = 1e9, budget_per_round: roundBudget = 1 } = this.#descriptor.masking.guarantee;
+    const costs = Object.values(roundCosts);
+    const partCount = plannedCount - (costs.length % plannedCount);
+    const budget = Math.min(this.#remainingCost, (costs.length + partCount) * roundBudget - sumValues(costs));
+    const clientCount = Math.min(this.#countRemainingRounds(), partCount);
+    const jobCount = Math.max(this.#descriptor.spec.rounds - round + 1, 1);
+    const valueBudget = budget * (1 - COST_MARGIN) - Math.min(clientCount, jobCount) * this.#statisticsCost;
     const share = Math.max(1 - (1 - 1 / clientCount) ** exponent, 1 / jobCount);
     const normFactor = Math.floor(computeNormFactor(this.#statisticsCost + share * valueBudget));
     const norm = normFactor / FULL_NORM_FACTOR;

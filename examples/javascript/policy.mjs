@@ -31,6 +31,7 @@ function hasValidParameters(masking) {
     isWithin(correlation, 0, 0.99) &&
     isWithin(share, 1e-3, 0.5) &&
     isWithin(masking.guarantee?.budget_per_round ?? 1, 1e-12, 1e4) &&
+    isWithin(masking.guarantee?.planned_rounds ?? 1, 1, 1e9) &&
     isWithin(masking.guarantee?.spending_exponent ?? 1, 1, 100) &&
     [1, 3].includes(masking.evaluation_set_count ?? 1)
   );

@@ -4,7 +4,7 @@
 |---|---|---|
 | `test_only_the_full_norm_is_accepted` | Now `test_norm_factor_outside_its_range_is_refused` | A job with noise accepts smaller norms. One without still refuses them |
 | `test_unaffordable_round_is_skipped_and_a_cheaper_one_is_trained` | The skipped round is one before a charged pass of its block | A repeat now gets a smaller norm, so this is the only way in which one round is unaffordable and another is not |
-| `test_cost_is_the_sensitivity_...`, `test_drawn_noise_...`, `test_accounting_equals_the_products`, the costs in `tests/client/test_privacy.py` | Use unequal norms, and independent statistics. The statistics' squared norm is 172 | The cost's definition changed. 112 was that of an earlier format |
+| `test_cost_is_the_sensitivity_...`, `test_drawn_noise_...`, `test_accounting_equals_the_products`, the costs in `tests/client/test_privacy.py` | Use unequal norms, and independent statistics. The statistics' noise has a separate test, with their squared norm of 112 | The cost's definition changed. The total did not notice a wrong constant of 172 |
 | `test_budget_is_spent_to_its_limit_...` | The rest is below 1% of a round's budget, instead of one round's | Stricter |
 | `round_costs` in `docs/vectors/privacy.json`, and its Python and JavaScript tests | Replaced by `charges`: norms, remaining cost and refused rounds | The same |
 | `test_update_at_the_limit_of_release_0_3_0_is_mostly_refused`, `test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job` | The same sizes as before, 21.1, 24.5, 6 and 13, in units of the mean norm | `clip_level` and `noise_multiplier` now refer to the largest norm |

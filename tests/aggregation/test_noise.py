@@ -8,7 +8,7 @@ import pytest
 from prv_accountant import GaussianMechanism, PRVAccountant
 
 from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, FIRST_VALUE_SUM, count_summed_words
-from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_unit_costs
 from fedlap.aggregation.privacy.noise import (
     compute_max_norm,
     generate_noise,
@@ -22,6 +22,8 @@ from fedlap.protocol.privacy import FULL_NORM_FACTOR, PRIVACY_DELTA, PrivacyPoli
 from tests.support.masking import create_allowance
 
 BLOCK_COUNT, PARAMETER_COUNT = 3, 200_000
+# In eighths of max_level, as in docs/formats.md.
+STATISTICS_SQUARED_NORM = 112
 
 
 def create_job(rounds):
@@ -76,6 +78,20 @@ def test_norms_that_spend_the_whole_budget_have_the_epsilon_that_a_library_compu
     assert lower <= 8 <= upper < 8.05
 
 
+def measure_statistics_cost(job):
+    """Return the cost of one update's statistics, from samples of their noise."""
+    samples = [
+        generate_noise(job, b"%d" % key, 4, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM) for key in range(400)
+    ]
+    return STATISTICS_SQUARED_NORM * (job.masking.max_level // 8) ** 2 / np.var(samples)
+
+
+def test_drawn_noise_of_the_statistics_matches_their_cost():
+    """They are too small a part of an update's cost for the test of the total to notice an error."""
+    job = create_job(30)
+    assert measure_statistics_cost(job) == pytest.approx(compute_unit_costs(job)[0], rel=0.03)
+
+
 def test_drawn_noise_needs_no_more_than_the_charged_cost():
     """Takes the covariance from the samples, and so nothing from the formulas that produce them."""
     job = create_job(30)
@@ -84,10 +100,7 @@ def test_drawn_noise_needs_no_more_than_the_charged_cost():
     noise = np.array([generate_noise(job, b"secret", number, 0, stop) for number in numbers])
     assert not noise[:, :FIRST_STATISTICS_SUM].any()
     precision = np.linalg.inv(np.cov(noise[:, FIRST_VALUE_SUM:]))
-    statistics = [
-        generate_noise(job, b"%d" % key, 4, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM) for key in range(200)
-    ]
-    statistics_cost = 172 * (masking.max_level // 8) ** 2 / np.var(statistics)
+    statistics_cost = measure_statistics_cost(job)
     square_norm = compute_max_norm(masking, PARAMETER_COUNT, masking.max_stripes) ** 2
     for passes in ([0], [9], [0, 9], [3, 4, 5], range(10)):
         cost, norms = charge_rounds(job, [numbers[index] for index in passes])

@@ -123,8 +123,10 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     """The statistics' part of the cost of an update with the full norm, in a new block."""
     budget_per_round: Annotated[float, msgspec.Meta(ge=1e-12, le=1e4)] = 1.0
     """A client takes part in one round per this much of its budget. See aggregation/privacy/allowance.py."""
+    planned_rounds: Annotated[int, msgspec.Meta(ge=1, le=10**9)] = 10**9
+    """The plan relies on the budget for this many rounds. A client spends a larger one in such parts."""
     spending_exponent: Annotated[float, msgspec.Meta(ge=1, le=100)] = 1.0
-    """With 1, all rounds of a client cost the same. With more, its first ones get larger norms."""
+    """With 1, all planned rounds cost the same. With more, the first ones get larger norms."""
     mean_norm: Annotated[float, msgspec.Meta(ge=1e-3, le=1)] = 1.0
     """The expected norm of an update, over the largest one."""
     mean_rounds: Annotated[float, msgspec.Meta(ge=1, le=1e4)] = 1.0

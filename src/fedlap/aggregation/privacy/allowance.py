@@ -55,10 +55,14 @@ class Allowance:
         job, costs = self.job, self.round_costs
         if round_number in costs:
             return self, round(compute_affordable_norm(job, costs, round_number, costs[round_number]))
-        counts = self.count_remaining_rounds(), job.spec.rounds - round_number + 1
-        statistics_cost = compute_unit_costs(job)[0]
-        value_budget = self.remaining_cost * (1 - _COST_MARGIN) - min(counts) * statistics_cost
-        share = compute_spending_share(job.get_guarantee().spending_exponent, *counts)
+        # The key holders may have counted more than this client, and the plan has used their remainder.
+        guarantee, statistics_cost = job.get_guarantee(), compute_unit_costs(job)[0]
+        part_round_count = guarantee.planned_rounds - len(costs) % guarantee.planned_rounds
+        part_budget = (len(costs) + part_round_count) * guarantee.budget_per_round - sum(costs.values())
+        counts = min(self.count_remaining_rounds(), part_round_count), job.spec.rounds - round_number + 1
+        budget = min(self.remaining_cost, part_budget) * (1 - _COST_MARGIN)
+        value_budget = budget - min(counts) * statistics_cost
+        share = compute_spending_share(guarantee.spending_exponent, *counts)
         max_cost = statistics_cost + share * value_budget
         norm_factor = math.floor(compute_affordable_norm(job, costs, round_number, max_cost))
         cost = compute_round_cost(job, costs, round_number, norm_factor)

@@ -220,6 +220,7 @@ def plan_guarantee(
         noise_correlation=correlation,
         statistics_share=statistics_cost / (statistics_cost + value_cost),
         budget_per_round=budget_per_round,
+        planned_rounds=plan.max_rounds,
         spending_exponent=plan.spending_exponent,
         mean_norm=round(mean_norm / math.sqrt(value_cost), 3),
         mean_rounds=plan.mean_rounds,
