@@ -51,7 +51,9 @@ Their noise is independent, so they no longer pay for repeats. Their squared nor
    Koskela and others treat individual costs in arXiv 2209.15596. I read both abstracts, and not the proofs.
 
 The choice of rounds was already adaptive, with norms in {0, 1}. `test_noise.py` inverts the key holders' draw weights numerically, gives `prv-accountant` one Gaussian mechanism per row for a client that spends everything with unequal norms, and gets epsilon 8 within 0.05.
-That checks one sequence of norms; adaptivity rests on step 4. The audit recomputes `|C w|^2` from the Gram matrix, and checks each update against its stated norm.
+That checks one sequence of norms. A second test lets the operator invite the client by the likelihood ratio of the sums so far, in 100,000 jobs of 12 rounds, and takes the ratio from the noise's covariance alone.
+The operator who goes on while the evidence is for the client reaches 96 to 99% of the library's delta at each epsilon from 0 to 4, and neither operator exceeds it. With the overlap left out of the cost, the test fails.
+Deltas near 1e-6 are too rare to sample, and rest on step 4. The audit recomputes `|C w|^2` from the Gram matrix, and checks each update against its stated norm.
 
 ## The ledger needs no norms
 

@@ -45,13 +45,17 @@ def charge_rounds(job, round_numbers):
     return sum(allowance.round_costs.values()), norms
 
 
-def list_draw_costs(job, norms):
-    """Return the squared sensitivity of each independent draw: for the values, and for the statistics."""
+def create_draw_weights(job):
     inverse = np.zeros((job.spec.rounds, job.spec.rounds))
     for number in range(1, job.spec.rounds + 1):
         for other, weight in list_draw_weights(job, number).items():
             inverse[number - 1, other - 1] = weight
-    strategy, share = np.linalg.inv(inverse), job.guarantee.statistics_share
+    return inverse
+
+
+def list_draw_costs(job, norms):
+    """Return the squared sensitivity of each independent draw: for the values, and for the statistics."""
+    strategy, share = np.linalg.inv(create_draw_weights(job)), job.guarantee.statistics_share
     assert strategy.min() > -1e-12, "the worst case must be that every update points the same way"
     costs = np.concatenate(((1 - share) * np.square(strategy @ norms), share * (norms > 0)))
     return costs[costs > 1e-12] / job.masking.noise_multiplier**2
@@ -76,6 +80,48 @@ def test_norms_that_spend_the_whole_budget_have_the_epsilon_that_a_library_compu
     accountant = PRVAccountant(mechanisms, eps_error=0.02, delta_error=1e-9, max_self_compositions=counts)
     lower, _, upper = accountant.compute_epsilon(PRIVACY_DELTA, counts)
     assert lower <= 8 <= upper < 8.05
+
+
+def sample_privacy_losses(job, is_invited, sample_count):
+    """Return log-likelihood ratios of jobs in which the operator invites a client by the sums so far.
+
+    Each update is one value and one statistic at their limits. `is_invited` takes the ratios so far.
+    """
+    generator, weights = np.random.default_rng(0), create_draw_weights(job)
+    statistics_cost, value_cost = compute_unit_costs(job)
+    covariance = weights @ weights.T / value_cost
+    noise = generator.standard_normal((sample_count, job.spec.rounds)) @ weights.T / math.sqrt(value_cost)
+    norms, histories = np.zeros_like(noise), np.zeros(sample_count, np.int64)
+    losses, statistics_losses = np.zeros((2, sample_count))
+    for index in range(job.spec.rounds):
+        histories |= is_invited(losses).astype(np.int64) << index
+        keys, key_indexes = np.unique(histories, return_inverse=True)
+        invitations = ([bit + 1 for bit in range(index + 1) if key >> bit & 1] for key in keys)
+        norms[:, index] = np.array([charge_rounds(job, item)[1][index] for item in invitations])[key_indexes]
+        statistics_losses += (norms[:, index] > 0) * generator.normal(
+            statistics_cost / 2, math.sqrt(statistics_cost), sample_count
+        )
+        seen = slice(index + 1)
+        filters = norms[:, seen] @ np.linalg.inv(covariance[seen, seen])
+        losses = statistics_losses + (filters * (noise + norms / 2)[:, seen]).sum(axis=1)
+    assert len(keys) > 50
+    return losses
+
+
+@pytest.mark.parametrize("is_invited", [lambda losses: losses < 0.7, lambda losses: losses > -0.1])
+def test_norms_that_depend_on_the_released_sums_stay_within_the_curve_that_a_library_computes(is_invited):
+    losses = sample_privacy_losses(create_job(12), is_invited, 100_000)
+    mechanism = GaussianMechanism(1 / math.sqrt(compute_max_cost(8.0)))
+    accountant = PRVAccountant([mechanism], eps_error=0.01, delta_error=1e-9, max_self_compositions=[1])
+    shares = []
+    for epsilon in (0.0, 1.0, 2.0, 3.0, 4.0):
+        deltas, max_delta = (
+            -np.expm1(np.minimum(epsilon - losses, 0)),
+            accountant.compute_delta(epsilon, [1])[2],
+        )
+        assert deltas.mean() - 3 * deltas.std() / math.sqrt(deltas.size) <= max_delta
+        shares.append(deltas.mean() / max_delta)
+    assert max(shares) > 0.8, "the operator must come near the bound, or the test could not fail"
 
 
 def measure_statistics_cost(job):
