@@ -22,7 +22,8 @@ from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_unit_costs
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
-from fedlap.protocol.job import Comparison
+from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.job import Comparison, JobDescriptor
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
 from tests.coordinator.jobs import create_job
@@ -30,8 +31,8 @@ from tests.coordinator.jobs import create_job
 DIFFERENCES = np.linspace(-2, 2, 400)
 
 
-def plan_evaluation(client_count=2000):
-    job, _ = create_job(kind="evaluation", rounds=1, clients_per_round=client_count)
+def plan_evaluation(client_count=2000, **settings):
+    job, _ = create_job(kind="evaluation", rounds=1, clients_per_round=client_count, **settings)
     comparison = Comparison(baseline="a@0", candidate="a@1", baseline_blocks=(), stripe_count=1)
     return add_masking(replace(job, comparison=comparison), PrivacyPolicy(), BLANK_KEY, 10**6)
 
@@ -107,3 +108,9 @@ def test_a_forger_shifts_the_result_by_at_most_the_stated_amount(client_count, m
 
 def test_clients_without_held_out_chats_give_no_result():
     assert not any(simulate_evaluations(plan_evaluation(), 0, 0.3, 50, held_out_share=0)[2])
+
+
+def test_every_epsilon_gives_an_evaluation_that_clients_can_decode():
+    for epsilon in np.linspace(0.1, 8, 400).tolist():
+        job = plan_evaluation(privacy_epsilon=epsilon)
+        assert decode_message(encode_message(job), JobDescriptor).guarantee == job.guarantee

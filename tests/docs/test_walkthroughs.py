@@ -1,4 +1,4 @@
-"""The two walkthroughs run as written, with loopback addresses, a tiny model and four phones."""
+"""The two walkthroughs run as written, with loopback addresses, a tiny model and six phones."""
 
 import json
 import os
@@ -18,7 +18,7 @@ from tests.support.cluster import reserve_port
 from tests.support.gguf_files import write_gguf
 
 PAGES = [Path(__file__).parents[2] / "docs" / name for name in ("first-model.md", "next-month.md")]
-PHONE_COUNT = 4
+PHONE_COUNT = 6
 REPLIES = {"2027-01": "It is on its way.", "2027-02": "Ask me by 9:30, OK?"}
 ENGINE_SHAPES = {"hidden_size": 64, "intermediate_size": 128, "head_dim": 64}
 
@@ -33,9 +33,9 @@ def create_variables():
         **{name: reserve_addresses() for name in ("coordinators", "aggregators", "key_holders")},
         **{name: f"127.0.0.1:{reserve_port()}" for name in ("operator_issuer", "key_holder_issuer")},
         "epsilon": "100",
-        "job_epsilon": "60",
-        "evaluation_epsilon": "20",
-        "min_sum_size": "2",
+        "job_epsilon": "40",
+        "evaluation_epsilon": "70",
+        "min_sum_size": "4",
         "clients_per_round": str(PHONE_COUNT),
         "rounds": "6",
     }
@@ -78,10 +78,8 @@ def create_script():
 
 @pytest.mark.timeout(900)
 def test_both_walkthroughs_ship_models_that_fit_their_months(tmp_path):
-    variables, (example_block,) = (
-        create_variables(),
-        re.findall(r"```bash\n(.*?)```", PAGES[0].read_text(), re.DOTALL),
-    )
+    variables = create_variables()
+    (example_block,) = re.findall(r"```bash\n(.*?)```", PAGES[0].read_text(), re.DOTALL)
     assert set(re.findall(r"(?:^|\s)(\w+)=", example_block)) == set(variables)
     checkpoint = create_checkpoint(tmp_path / "source", layer_count=2, settings=ENGINE_SHAPES)
     create_phones(tmp_path, write_gguf(checkpoint, tmp_path / "assistant.gguf", "F16"))
@@ -101,4 +99,5 @@ def test_both_walkthroughs_ship_models_that_fit_their_months(tmp_path):
         command = ["fedlap", "eval", *(f"{name}.gguf" for name in models), "--data", "test.jsonl", "--json"]
         output = subprocess.check_output([*command, "--samples", "0"], cwd=tmp_path, env=environment)
         earlier_loss, later_loss = (item["loss"] for item in json.loads(output).values())
+        print(month, earlier_loss, later_loss)
         assert later_loss < earlier_loss

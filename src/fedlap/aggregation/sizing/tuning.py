@@ -46,8 +46,9 @@ _STATISTICS_SHARE_RANGE = (0.01, 0.3)
 # With noise, the clip of a gain is this many nats times the expected share of the learning, within the range.
 _FULL_GAIN_CLIP = 3.0
 _GAIN_CLIP_RANGE = (0.5, 2.0)
-# The rest pays for one stripe of zeros, which the range check needs.
-_EVALUATION_STATISTICS_SHARE = 0.99
+# The rest pays for one stripe of zeros, which the range check needs. At the format's limit of 0.99,
+# rounding would make some descriptors invalid.
+_EVALUATION_STATISTICS_SHARE = 0.989
 
 
 def choose_clipping_rms(job: JobDescriptor, has_noise: bool) -> float:
