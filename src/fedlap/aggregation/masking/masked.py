@@ -98,6 +98,9 @@ class _MaskedValidator:
 
 
 class MaskedScheme:
+    # The kernel adds one update per pass. The allocator reuses the memory of one slice, but not of eight.
+    fold_batch_size = 1
+
     def __init__(self, job: JobDescriptor, descriptor_digest: str) -> None:
         self._job = job
         self._descriptor_digest = descriptor_digest

@@ -65,6 +65,7 @@ class PlainScheme:
     """The sums of the statistics words follow those of the parameters."""
 
     sum_dtype = np.dtype(np.int64)
+    fold_batch_size = 8
 
     def __init__(self, job: JobDescriptor) -> None:
         self._job = job

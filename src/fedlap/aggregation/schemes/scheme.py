@@ -94,6 +94,10 @@ class AggregationScheme(Protocol):
     @property
     def sum_dtype(self) -> np.dtype[Any]: ...
 
+    @property
+    def fold_batch_size(self) -> int:
+        """The payloads per call of fold_updates, whose slices are in memory together."""
+
     def get_bits(self, width: int) -> float:
         """Return the bits per parameter of the block."""
 

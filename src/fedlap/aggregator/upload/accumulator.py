@@ -20,8 +20,6 @@ _SEGMENT_SIZES = (2**18, 2**19, 2**20, 2**21)
 _MAX_SEGMENT_COUNT = 8
 FOLD_BATCH_SIZE = 32
 """Uploads per pass over a segment."""
-# Each thread holds one segment's bytes of this many uploads in memory.
-_MAX_BUFFERED_UPLOADS = 8
 _MIN_BATCH_SIZE = 4
 
 UploadSet = frozenset[SpooledUpload]
@@ -80,8 +78,8 @@ class Segment:
     def _fold_uploads(self, sums: Sums, uploads: UploadSet, sign: int) -> UploadSet:
         """Return the uploads that were skipped, because they have failed."""
         remaining, skipped = list(uploads), set[SpooledUpload]()
-        while batch := remaining[-_MAX_BUFFERED_UPLOADS:]:
-            del remaining[-_MAX_BUFFERED_UPLOADS:]
+        while batch := remaining[-self._scheme.fold_batch_size:]:
+            del remaining[-self._scheme.fold_batch_size:]
             try:
                 self._scheme.fold_updates(sums, self.start, batch, sign)
             except SpoolCorruptionError:
