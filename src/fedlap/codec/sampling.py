@@ -50,6 +50,26 @@ def add_samples(sums: UnsignedWords, draws: UnsignedWords, words: UnsignedWords)
 
 
 @compile_kernel
+def add_piece_samples(
+    sums: UnsignedWords,
+    draws: UnsignedWords,
+    data: Bytes,
+    offset: int,
+    first_value_word: int,
+    word_count: int,
+    bits: int,
+) -> None:
+    """Add the part of each sample that lies in `data`, the bytes of the packed words from `offset`."""
+    # Margins of one word and one sample cover every sample that has a byte in `data`.
+    first_word = 8 * offset // bits - first_value_word - 1
+    stop_word = 8 * (offset + data.size) // bits - first_value_word + 2
+    start = max(first_word * draws.size // word_count - 1, 0)
+    piece_draws = draws[start : max(stop_word * draws.size // word_count + 2, 0)]
+    indices = locate_samples(piece_draws, start, draws.size, word_count) + first_value_word
+    add_samples(sums, piece_draws, gather_word_parts(data, offset, indices, bits))
+
+
+@compile_kernel
 def combine_draws(sum_draws: UnsignedWords, draws: UnsignedWords, sample_count: int) -> UnsignedWords:
     """Return `draws` with the sums of `sum_draws`. Of the first `sample_count`, 1 in 32 gets SKIP_BIT.
 

@@ -13,7 +13,13 @@ from fedlap.codec.groups import GROUP_PARAMETERS
 from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
-from fedlap.codec.sampling import add_candidate_samples, add_samples, combine_draws, locate_samples
+from fedlap.codec.sampling import (
+    add_candidate_samples,
+    add_piece_samples,
+    add_samples,
+    combine_draws,
+    locate_samples,
+)
 from fedlap.codec.stream_calls import repeat_stream_call
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
@@ -39,6 +45,7 @@ def compile_kernels() -> None:
     add_samples(
         draws, combine_draws(draws, draws, 1), gather_words(packed, locate_samples(draws, 0, 1, 1), 12)
     )
+    add_piece_samples(draws, draws, chunk, 0, 0, 1, 12)
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
     add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
     for tensor_type in KERNEL_TYPES:

@@ -39,11 +39,17 @@ from fedlap.aggregation.masking.range_candidates import (
 )
 from fedlap.codec.kernels import Buffer, Integers, view_bytes
 from fedlap.codec.ring import Words, centre_words, get_word_dtype
-from fedlap.codec.sampling import SKIP_BIT, UnsignedWords, add_samples, gather_word_parts, locate_samples
+from fedlap.codec.sampling import (
+    SKIP_BIT,
+    UnsignedWords,
+    add_piece_samples,
+    add_samples,
+    gather_word_parts,
+    locate_samples,
+)
 from fedlap.protocol.key_holder_messages import RangeQuery, UploadHint
 from fedlap.protocol.privacy import SUM_GROUP_SIZE, MaskingParameters
 
-_WINDOW_SAMPLES = 2048
 _LEADING_INDICES = np.arange(FIRST_VALUE_WORD)
 _SUM_DEVIATION = math.sqrt(MEAN_SAMPLES_PER_SUM)
 # The blinding's deviation over a sum's. What the sums tell the key holders adds up over a client's rounds, as
@@ -164,13 +170,11 @@ def draw_samples(header: MaskedHeader, seed: bytes, start: int, stop: int) -> tu
 
 
 def _finish_sums(
-    sums: UnsignedWords, leading_words: UnsignedWords, seed: bytes, header: MaskedHeader
+    sums: UnsignedWords, leading_words: UnsignedWords, draws: UnsignedWords, ring_bits: int
 ) -> UnsignedWords:
     """Return the sums with the blinding values and every statistics word."""
-    blinding, summed_words = np.split(leading_words, [BLINDING_WORD_COUNT])
-    sums, ring_bits = sums[:BLINDING_WORD_COUNT] + blinding, header.ring_bits
-    draws = _generate_draws(header, seed, SAMPLE_COUNT, DRAW_COUNT)
-    add_samples(sums, draws, summed_words[FIRST_STATISTICS_SUM:])
+    sums = sums[:BLINDING_WORD_COUNT] + leading_words[:BLINDING_WORD_COUNT]
+    add_samples(sums, draws[SAMPLE_COUNT:], leading_words[BLINDING_WORD_COUNT + FIRST_STATISTICS_SUM :])
     return sums & np.uint32(2**ring_bits - 1)
 
 
@@ -187,7 +191,8 @@ class RangeSampler:
         """Set once the prefix has arrived. The client must never learn its seed."""
         self._prefix = b""
         self._offset = 0
-        self._window: tuple[int, UnsignedWords, Integers] | None = None
+        self._draws: UnsignedWords | None = None
+        """Only while the words arrive."""
         self._sums = np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
         self._tag_table = b""
         self._leading_words = np.zeros(FIRST_VALUE_WORD, np.uint32)
@@ -202,35 +207,26 @@ class RangeSampler:
             self._header = MaskedHeader.parse(self._prefix)
             seed = hmac.digest(self._sample_key, self._prefix, "sha256")[:SEED_SIZE_BYTES]
             self.hint = UploadHint(self._prefix, seed)
-        header, offset = self._header, self._offset
-        bits, word_count = header.ring_bits, header.value_word_count
-        # Margins of one word and one sample cover every sample that has a byte in `array`.
-        first_word = 8 * offset // bits - FIRST_VALUE_WORD - 1
-        stop_word = 8 * (offset + array.size) // bits - FIRST_VALUE_WORD + 2
-        start = max(first_word * SAMPLE_COUNT // word_count - 1, 0)
-        stop = min(stop_word * SAMPLE_COUNT // word_count + 2, SAMPLE_COUNT)
-        if start < stop:
-            draws, indices = self._get_samples(self.hint.seed, start, stop)
-            add_samples(self._sums, draws, gather_word_parts(array, offset, indices, bits))
-        if first_word < 0:
-            self._leading_words += gather_word_parts(array, offset, _LEADING_INDICES, bits)
-        self._tag_table += array[max(header.tag_table_offset - PREFIX_SIZE_BYTES - offset, 0) :].tobytes()
+            self._word_count = self._header.value_word_count
+            self._words_size_bytes = self._header.tag_table_offset - PREFIX_SIZE_BYTES
+        offset, bits = self._offset, self._header.ring_bits
         self._offset += array.size
-
-    def _get_samples(self, seed: bytes, start: int, stop: int) -> tuple[UnsignedWords, Integers]:
-        """A buffer of a large update has few samples, and starting a keystream costs more than they do."""
-        if stop - start > _WINDOW_SAMPLES:
-            return draw_samples(self._header, seed, start, stop)
-        if self._window is None or stop > self._window[0] + _WINDOW_SAMPLES:
-            self._window = (start, *draw_samples(self._header, seed, start, start + _WINDOW_SAMPLES))
-        first, draws, indices = self._window
-        return draws[start - first : stop - first], indices[start - first : stop - first]
+        if offset == 0 < array.size:
+            self._draws = _generate_draws(self._header, self.hint.seed, 0, DRAW_COUNT)
+        if self._draws is not None:
+            samples = self._draws[:SAMPLE_COUNT]
+            add_piece_samples(self._sums, samples, array, offset, FIRST_VALUE_WORD, self._word_count, bits)
+            if 8 * offset < FIRST_VALUE_WORD * bits:
+                self._leading_words += gather_word_parts(array, offset, _LEADING_INDICES, bits)
+            if self._offset < self._words_size_bytes:
+                return
+            self._sums, self._draws = _finish_sums(self._sums, self._leading_words, self._draws, bits), None
+        self._tag_table += array[max(self._words_size_bytes - offset, 0) :].tobytes()
 
     def create_query(self, update_digest: str) -> RangeQuery:
         """The whole payload must have been fed."""
-        assert self.hint is not None
-        seed = self.hint.seed
-        sums = _finish_sums(self._sums, self._leading_words, seed, self._header)
+        assert self.hint is not None and self._draws is None
+        seed, sums = self.hint.seed, self._sums
         words, ring_bits = self._leading_words[BLINDING_WORD_COUNT:], self._header.ring_bits
         check_digest = compute_query_digest(words, ring_bits, list_set_digests(words, ring_bits))
         tags = select_tags(self._tag_table, seed) if self._header.commitment else b""
@@ -240,15 +236,15 @@ class RangeSampler:
 def sample_mask(header: MaskedHeader, seed: bytes, content: EnvelopeContent, set_index: int) -> MaskSample:
     """The key holders' half. `set_index` is that of the credential in `content`."""
     mask_seed = bytes.fromhex(content.mask_seed)
-    draws, indices = draw_samples(header, seed, 0, SAMPLE_COUNT)
-    indices = np.concatenate((indices, _LEADING_INDICES))
+    draws, indices = draw_samples(header, seed, 0, DRAW_COUNT)
+    indices = np.concatenate((indices[:SAMPLE_COUNT], _LEADING_INDICES))
     words = sample_words(mask_seed, indices, get_word_dtype(header.ring_bits)).astype(np.uint32)
     sums = np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
-    add_samples(sums, draws, words)
+    add_samples(sums, draws[:SAMPLE_COUNT], words)
     tag_key = derive_tag_key(mask_seed) if header.commitment else None
     summed_words = words[SAMPLE_COUNT + BLINDING_WORD_COUNT :]
     set_digests = list_set_digests(summed_words, header.ring_bits)
     set_digests[set_index] = content.set_digest
     check_digest = compute_query_digest(summed_words, header.ring_bits, set_digests)
-    sums = _finish_sums(sums, words[SAMPLE_COUNT:], seed, header)
+    sums = _finish_sums(sums, words[SAMPLE_COUNT:], draws, header.ring_bits)
     return MaskSample(header.ring_bits, sums, check_digest, tag_key)
