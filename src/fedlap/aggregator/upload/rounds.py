@@ -15,6 +15,7 @@ from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masking.range_check import RangeSampler
 from fedlap.aggregation.schemes.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import Segment, UploadSet, create_segments, plan_fold
+from fedlap.aggregator.upload.arrival_fold import ArrivalFolder
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.quota import SpoolQuota
@@ -26,6 +27,7 @@ from fedlap.protocol.manifest import Contribution, ManifestChain
 from fedlap.protocol.node_messages import RoundProgress
 from fedlap.protocol.seal_messages import Redirection
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.transport.tls.transfers import MAX_INLINE_BYTES
 
 # Large updates arrive over a longer time, so fewer passes leave no larger share of the work to the seal.
 _FOLD_INTERVAL_SECONDS_PER_SUM = 1e-7
@@ -133,8 +135,15 @@ class OpenRound:
             raise UnavailableError("this client's earlier uploads are being deleted", RETRY_AFTER_SECONDS)
         require_capacity()
         self._quota.reserve_bytes(size_bytes)
-        sampler = None if self.job.masking is None else RangeSampler(self._sample_key)
-        upload = SpooledUpload(self._quota.spool, client_id, digest, size_bytes, validator, sampler)
+        sampler = fold_bytes = None
+        if self.job.masking is not None:
+            sampler = RangeSampler(self._sample_key)
+            # The event loop receives a smaller upload, and must not wait for a segment.
+            if size_bytes > MAX_INLINE_BYTES:
+                fold_bytes = ArrivalFolder(self._segments, self.job.masking.ring_bits).fold_bytes
+        upload = SpooledUpload(
+            self._quota.spool, client_id, digest, size_bytes, validator, sampler, fold_bytes
+        )
         self.uploads[client_id] = upload
         return upload
 
@@ -229,8 +238,9 @@ class OpenRound:
                     # A seal would build a segment again that contains a deleted upload.
                     discarded = [] if self.is_freeze_recent() else discarded
                     break
-                if (uploads := plan_fold(segment, self.uploads.values())) is not None:
-                    await self._fold_segment(segment, uploads)
+                # Only the segment knows whether it contains a part of a discarded upload.
+                if (uploads := plan_fold(segment, self.uploads.values())) is not None or discarded:
+                    await self._fold_segment(segment, segment.uploads if uploads is None else uploads)
             # No later plan includes these.
             self._delete_uploads(discarded)
             del self._discarded[: len(discarded)]

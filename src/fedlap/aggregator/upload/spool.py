@@ -7,6 +7,7 @@ import os
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
@@ -111,6 +112,7 @@ class SpooledUpload:
         size_bytes: int,
         validator: PayloadValidator,
         sampler: RangeSampler | None = None,
+        fold_bytes: Callable[["SpooledUpload", memoryview], None] | None = None,
     ) -> None:
         self.client_id = client_id
         self.digest = digest
@@ -130,10 +132,11 @@ class SpooledUpload:
         """Only the round's sums hold it: it has no file and no reservation, so it cannot be subtracted."""
         self.sampler = sampler
         """Only a masked upload has one."""
+        self.header = b""
+        self._fold_bytes = fold_bytes
         self._spool = spool
         self._validator = validator
         self._hasher = UpdateHasher(size_bytes)
-        self._header = b""
         self._held_checksums = RunChecksums(MAX_HELD_RANGES + size_bytes // _MIN_MEAN_RUN_BYTES)
         """Of the writes beyond the prefix. They tell a damaged file from an invalid payload."""
         self._file: BinaryIO | None = None
@@ -155,8 +158,8 @@ class SpooledUpload:
                 raise MergedUploadError(*self.error.args)
             if self._file is None:
                 raise UnavailableError("an update was deleted while it was being read")
-            if stop <= len(self._header):
-                return self._header[start:stop]
+            if stop <= len(self.header):
+                return self.header[start:stop]
             leaves = select_covering_leaves(self._hasher.leaves, start, stop)
             descriptor = os.dup(self._file.fileno())
         try:
@@ -242,11 +245,13 @@ class SpooledUpload:
         return tuple(sorted([*ranges, (start, stop)]))
 
     def _extend_prefix(self, data: memoryview) -> None:
-        self._header += data[: HEADER_SIZE_BYTES - len(self._header)]
+        self.header += data[: HEADER_SIZE_BYTES - len(self.header)]
         self._validator.feed(data)
         self._hasher.feed(data)
         if self.sampler is not None:
             self.sampler.feed(data)
+        if self._fold_bytes is not None:
+            self._fold_bytes(self, data)
         self.validated_sum_count = self._validator.validated_sum_count
         if self.received_bytes + len(data) == self.size_bytes:
             if (update_hash := self._hasher.finish()).digest != self.digest:
