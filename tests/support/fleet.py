@@ -40,6 +40,7 @@ from tests.support.cluster import TEST_POLICY, provision_cluster, wait_until
 class FleetRun:
     population: Population
     history: History
+    operator: OperatorClient
     tasks: Sequence[asyncio.Task] = ()
 
     def apply_fault(self, client_id: str, action: str, duration_seconds: float = 0.2) -> None:
@@ -50,13 +51,12 @@ class FleetRun:
         self.history.read_new_records()
         return list(self.history.get_records(record_type))
 
-    async def wait_for_install(self, version: int, phone_count: int = 1) -> None:
+    async def wait_for_install(self, version: int, phone_count: int = 1, job_id: str = "fleet") -> None:
         def count_phones() -> int:
             for task in filter(asyncio.Task.done, self.tasks):
                 task.result()
-            return len(
-                {item.client_id for item in self.list_records(VersionInstalled) if item.version >= version}
-            )
+            installs = (item for item in self.list_records(VersionInstalled) if item.job_id == job_id)
+            return len({item.client_id for item in installs if item.version >= version})
 
         await wait_until(lambda: count_phones() >= phone_count)
 
@@ -145,7 +145,7 @@ async def run_fleet(
                 JobSubmission("fleet", spec, model), open_model_store(directory).get_path
             )
             population = create_test_population(directory, behaviour, phone_count, writer, chat_path)
-            run = FleetRun(population, History(directory / "history"))
+            run = FleetRun(population, History(directory / "history"), operator)
             async with run_tasks([population.run_phones()]) as run.tasks:
                 yield run
                 await run.wait_for_install(spec.rounds)

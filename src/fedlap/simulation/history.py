@@ -73,6 +73,8 @@ class UpdateMasking(msgspec.Struct, frozen=True, array_like=True, gc=False):
     mask_bytes: bytes
     """The first check words, which are the mask itself."""
     norm_factor: int = 2**16
+    set_index: int = 0
+    """The evaluation set whose statistics words it fills."""
 
 
 class UpdateCreated(JobRecord, frozen=True):
@@ -94,7 +96,7 @@ class UpdateCreated(JobRecord, frozen=True):
     defect: Defect | None = None
     """Set for a payload that was made invalid on purpose."""
     statistics: dict[str, float | None] = msgspec.field(default_factory=dict)
-    """The fields of ClientStatistics, from which a synthetic plain payload is generated again."""
+    """The fields of ClientStatistics. Of a masked update only loss_difference, if it has one."""
     token_share: float = 0.0
     """As in ClientStatistics."""
 

@@ -79,7 +79,7 @@ class MaskedEncoder(UpdateEncoder):
             derive_seed(secret, purpose) for purpose in (b"mask", b"rounding", b"blinding")
         )
         self._descriptor_digest = descriptor_digest
-        set_index = compute_set_index(masking, descriptor_digest, metadata.credential)
+        self.set_index = set_index = compute_set_index(masking, descriptor_digest, metadata.credential)
         # The values' draws start at FIRST_VALUE_WORD.
         uniforms = generate_words(self._rounding_seed, 0, FIELD_COUNT, "<u2") / 2**16
         levels = np.zeros(layout.FIRST_VALUE_SUM, np.int64)

@@ -86,8 +86,6 @@ def audit_history(
             privacy.check_mask_sums(ledger.job.masking, history),
             privacy.check_masked_bytes(history),
         ]
-    if ledger.job.spec.kind == "evaluation":
-        return AuditResult(ledger, _limit_findings(chain(*checks)))
     with Recomputation(ledger, history, initial_blob_directory) as recomputation:
         findings = _limit_findings(chain(*checks, recomputation.check_versions()))
     errors = (recomputation.aggregation_errors, recomputation.rescaled_errors)

@@ -67,6 +67,10 @@ class LevelReader:
             self._mask_seed, _FIRST_VALUE_WORD + start, count, get_word_dtype(self._masking)
         )
 
+    def generate_field_uniforms(self) -> NDArray[np.float64]:
+        """Return the draws that round the statistics fields."""
+        return np.asarray(_generate_words(self._rounding_seed, 0, 16, "<u2") / 2**16)
+
     def round_values(self, start: int, values: NDArray[np.float32]) -> NDArray[np.float32]:
         """Round the update's own values, as its phone must have done."""
         levels = _generate_words(self._rounding_seed, _FIRST_VALUE_WORD + start, values.size, "<u2").astype(

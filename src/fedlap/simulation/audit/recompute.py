@@ -19,12 +19,14 @@ from numpy.typing import NDArray
 
 from fedlap.simulation.audit import arithmetic
 from fedlap.simulation.audit.documents import ContributorsDocument
+from fedlap.simulation.audit.evaluation import check_evaluation
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
 from fedlap.simulation.audit.round_sums import RoundInput, RoundSums, sum_round
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
 from fedlap.simulation.audit.unmasking import RoundMeans, Unmasker
 from fedlap.simulation.history import MaskSumServed, RevisionSampled, VersionInstalled, get_payload_directory
 from fedlap.simulation.history_files import History
+from fedlap.simulation.results import EvaluationPublished
 
 _MIN_PARALLEL_PARAMETERS = 10**9
 """Below this total, starting processes takes longer than the sums."""
@@ -45,6 +47,7 @@ class Recomputation(AbstractContextManager["Recomputation"]):
         installs = history.get_records(VersionInstalled)
         self._last_installed_version = max((item.version for item in installs), default=0)
         self._unmasker = ledger.job.masking and Unmasker(ledger.job, history.get_records(MaskSumServed))
+        self._published = history.get_records(EvaluationPublished)
         self._masters: dict[int, NDArray[np.float32]] = {}
         self._inputs = [_plan_round(ledger, history, *item) for item in ledger.list_rounds()]
         self._executor = _create_executor(self._inputs)
@@ -69,6 +72,10 @@ class Recomputation(AbstractContextManager["Recomputation"]):
                 continue
             means = self._compute_means(number, source, result)
             yield from means.findings
+            if self._ledger.job.spec.kind == "evaluation":
+                if self._published and means.set_noise is not None:
+                    yield from check_evaluation(source, means.set_noise, self._published[-1].result)
+                continue
             self._record_error(source, result, means.noiseless)
             if means.committed is None:
                 unknown_blocks.add(block)

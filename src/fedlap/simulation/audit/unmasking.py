@@ -24,6 +24,8 @@ class RoundMeans:
     """None if the evidence does not determine it."""
     noiseless: NDArray[np.float32]
     findings: Sequence[Violation] = ()
+    set_noise: NDArray[np.int64] | None = None
+    """On the statistics words, with one row per evaluation set."""
 
 
 class Unmasker:
@@ -74,9 +76,8 @@ class Unmasker:
             findings = list(
                 self._noise_checker.check_round(number, noise.astype(np.float32), value_deviation)
             )
-        return RoundMeans(
-            masking.compute_mean(self._job, order, sums + noise, update_counts), noiseless, findings
-        )
+        committed = masking.compute_mean(self._job, order, sums + noise, update_counts)
+        return RoundMeans(committed, noiseless, findings, set_noise)
 
     def check_statistics(self) -> Iterator[Violation]:
         """A round has too few statistics for a test of its own."""

@@ -31,6 +31,7 @@ class Encoding:
                 compute_chi_squared(bytes(leading_bytes[:SAMPLE_STOP])),
                 bytes(leading_bytes[get_sum_offset(0, encoder.header.ring_bits) :][:_MASK_BYTE_COUNT]),
                 encoder.header.norm_factor,
+                encoder.set_index,
             )
 
 
@@ -66,6 +67,10 @@ class PayloadArchive:
 def describe_update(
     client_id: str, metadata: UpdateMetadata, payload: UpdatePayload, encoding: Encoding
 ) -> UpdateCreated:
+    statistics = vars(metadata.statistics)
+    if encoding.masking:
+        difference = metadata.statistics.loss_difference
+        statistics = {} if difference is None else {"loss_difference": difference}
     return UpdateCreated(
         *(time.time(), client_id, metadata.terms.round, payload.digest, metadata.terms.base_digest),
         *(metadata.width, payload.size_bytes, metadata.step_count, metadata.weight),
@@ -73,5 +78,5 @@ def describe_update(
         masking=encoding.masking,
         seed=encoding.seed,
         token_share=metadata.statistics.token_share,
-        statistics={} if encoding.masking else vars(metadata.statistics),
+        statistics=statistics,
     )
