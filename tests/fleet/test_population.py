@@ -17,10 +17,11 @@ from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import wait_until
 
 
-def create_idle_population(directory, url, behaviour, phones):
+def create_idle_population(directory, url, behaviour, phones, aggregator_urls=()):
     spec = WorkerSpec(
         seed=1,
         coordinator_urls=(url,),
+        aggregator_urls=aggregator_urls,
         ca_certificate="",
         behaviour=behaviour,
         history_directory=str(directory),
@@ -68,6 +69,26 @@ async def test_each_task_starts_a_client_that_knows_its_limit(tmp_path):
     behaviour = Behaviour(train_seconds=0.1, task_limit_rounds=4, task_gap_rounds=2)
     for items in (await record_check_ins(tmp_path, behaviour, 100)).values():
         assert all(0 <= item.task_end_seconds <= 0.4 for *_, item in items)
+
+
+async def test_few_phones_are_new_and_ask_a_coordinator_first(tmp_path):
+    hosts = []
+
+    async def answer_check_in(request):
+        hosts.append(request.url.host)
+        return web.Response(body=encode_message(CheckInReply(False, retry_after_seconds=1000)))
+
+    phones = [PhoneSpec(client_id="a", token="a", privacy=None)] * 100
+    async with RawTestServer(answer_check_in) as server:
+        coordinator_url, aggregator_url = (
+            f"http://{host}:{server.port}" for host in ("localhost", "127.0.0.1")
+        )
+        population = create_idle_population(
+            tmp_path, coordinator_url, Behaviour(train_seconds=1), phones, (aggregator_url,)
+        )
+        async with run_tasks([population.run_phones()]):
+            await wait_until(lambda: len(hosts) == len(phones))
+    assert 0 < hosts.count("localhost") < 15
 
 
 async def test_offline_phone_takes_under_100_bytes(tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import fcntl
 import socket
 import termios
@@ -69,6 +70,12 @@ class PhoneHttpClient(HttpClient):
         if self._links and self._link:
             self._links.release_link(self._link)
         await super().close_connections()
+
+
+def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A write to a silenced socket fails with EINVAL. After a cancelled TLS handshake nobody awaits that."""
+    if getattr(context.get("exception"), "errno", None) != errno.EINVAL:
+        loop.default_exception_handler(context)
 
 
 def _has_unacknowledged_bytes(connection: socket.socket) -> bool:

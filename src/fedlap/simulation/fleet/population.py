@@ -9,6 +9,8 @@ from typing import Protocol
 
 import numpy as np
 
+from fedlap.client.interfaces import ClientRecord
+from fedlap.protocol.encoding import encode_message
 from fedlap.simulation.fleet.devices import Device
 from fedlap.simulation.fleet.phone import Phone
 from fedlap.simulation.fleet.session import PhoneContext
@@ -20,6 +22,8 @@ from fedlap.simulation.scenario.availability import Task, Window
 _SCAN_INTERVAL_SECONDS = 0.02
 # An overloaded worker delays check-ins, and not the phones that train.
 _MAX_STARTS_PER_SCAN = 20
+# These phones have never checked in, so a coordinator redirects them. The others have stored an aggregator.
+_NEW_PHONE_SHARE = 0.05
 
 
 class PhoneSource(Protocol):
@@ -51,7 +55,13 @@ class Population:
         self._windows, self._start_times = np.empty((len(specs), 2)), np.empty(len(specs))
         model, now = worker.behaviour, -worker.job_start_seconds
         generator = random.Random(f"{worker.seed}/{worker.index}/windows")
+        stored_states = [
+            encode_message(ClientRecord(check_in_route=(worker.coordinator_urls[0], url)))
+            for url in worker.aggregator_urls
+        ]
         for position in range(len(specs)):
+            if stored_states and generator.random() >= _NEW_PHONE_SHARE:
+                self._idle_states[position] = generator.choice(stored_states)
             window, task = model.find_task(model.draw_first_window(now, generator), now, generator)
             arrival_time = min(now + generator.random() * worker.arrival_seconds, task.end)
             self._windows[position] = window

@@ -50,6 +50,8 @@ class WorkerSpec(msgspec.Struct, frozen=True, kw_only=True):
     seed: int
     index: int = 0
     coordinator_urls: tuple[str, ...]
+    aggregator_urls: tuple[str, ...] = ()
+    """A phone that has checked in before the run has stored one of them."""
     ca_certificate: str
     behaviour: Behaviour
     history_directory: str

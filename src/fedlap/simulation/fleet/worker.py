@@ -14,6 +14,7 @@ from fedlap.protocol.encoding import decode_message
 from fedlap.runtime.node import run_until_signalled
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.fleet.devices import Device, SyntheticDevice
+from fedlap.simulation.fleet.link import report_loop_error
 from fedlap.simulation.fleet.phone_table import PhoneTable
 from fedlap.simulation.fleet.population import PhoneSource, Population
 from fedlap.simulation.fleet.shared_blobs import SharedBlobs
@@ -25,8 +26,8 @@ from fedlap.simulation.network.shaping import LinkPool
 from fedlap.simulation.results import ClientStartsSampled
 from fedlap.simulation.run_directory import RunDirectory
 
-# A full collection over thousands of phones stops all of them for a long time.
-_COLLECTION_THRESHOLDS = (20_000, 20, 100)
+# A full collection stops the worker's phones for 0.15 s, but only it frees a client that has run for minutes.
+_COLLECTION_THRESHOLDS = (20_000, 10, 2)
 # Two, so that the generation of a large update does not hold up the decoding of a patch.
 _THREAD_COUNT = 2
 # Real phones take no CPU time from the servers.
@@ -53,6 +54,7 @@ def create_population(
 
 async def run_worker(spec: WorkerSpec, table: PhoneTable) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
+    asyncio.get_running_loop().set_exception_handler(report_loop_error)
     compile_kernels()
     links = LinkPool(spec.segment_counts, spec.has_link_priority) if spec.segment_counts else None
     with HistoryWriter(Path(spec.history_directory), WORKER_FILE_PREFIX) as writer:

@@ -168,6 +168,7 @@ class Fleet:
             seed=scenario.seed,
             index=index,
             coordinator_urls=plan.list_urls("coordinator"),
+            aggregator_urls=plan.list_urls("aggregator"),
             ca_certificate=load_authority(run.cluster_directory).ca_certificate,
             behaviour=msgspec.convert(fleet_keys, Behaviour),
             history_directory=str(run.results_directory),
