@@ -132,7 +132,8 @@ def print_summary(directory, run_history, origin):
         assignments = history.get_records(records.AssignmentReceived)
         print(
             f"{record.job_id}: invites after {min(times, default=np.inf) - record.time:.0f} s, assigns after",
-            f"{assignments[0].time - record.time if assignments else np.inf:.0f} s, ratio {job['effective_ratio']},",
+            f"{assignments[0].time - record.time if assignments else np.inf:.0f} s,",
+            f"ratio {job['effective_ratio']},",
             f"work {job['counted_work']}, {job['rounds_committed']} of {job['rounds_allowed']} rounds",
         )
 
