@@ -13,8 +13,8 @@ from fedlap.protocol.operator_messages import JobSubmission
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.fleet.spec import Behaviour
+from fedlap.simulation.history import EvaluationPublished
 from fedlap.simulation.history_files import History, HistoryWriter
-from fedlap.simulation.results import EvaluationPublished
 from tests.support.fleet import open_model_store, run_fleet
 from tests.support.trainer import create_tiny_model
 
@@ -43,7 +43,8 @@ async def run_evaluation(directory, policy):
 
 def audit_result(directory, result):
     writer = HistoryWriter(directory / "history", "host")
-    writer.flush_records(EvaluationPublished(time.time(), result, "evaluation"))
+    figures = result.client_count, result.difference, result.improved_share
+    writer.flush_records(EvaluationPublished(time.time(), "evaluation", *figures))
     history = History(directory / "history").select_records("job_id", "evaluation")
     return [finding.detail for finding in audit_history(history, directory / "model", 1).findings]
 

@@ -216,6 +216,15 @@ class MaskSumServed(TimedRecord, frozen=True):
     descriptor_digest: str = ""
 
 
+class EvaluationPublished(TimedRecord, frozen=True):
+    """The status of an evaluation job had this result."""
+
+    job_id: str
+    client_count: int
+    difference: float
+    improved_share: float
+
+
 class SpoolSampled(TimedRecord, frozen=True):
     """An aggregator had a file with a payload open."""
 
@@ -243,6 +252,7 @@ Record = (
     | ReplicaInspected
     | ReleaseServed
     | MaskSumServed
+    | EvaluationPublished
     | SpoolSampled
 )
 

@@ -1,7 +1,6 @@
 """What a run records beside the audit's evidence: stages, faults, resource use and round summaries."""
 
 from fedlap.protocol.operator_messages import RoundSummary
-from fedlap.protocol.statistics import ComparisonResult
 from fedlap.simulation.history import TimedRecord
 
 HOST_FILE_PREFIX = "host"
@@ -66,11 +65,6 @@ class RoundSummarised(TimedRecord, frozen=True):
     job_id: str = ""
 
 
-class EvaluationPublished(TimedRecord, frozen=True):
-    result: ComparisonResult
-    job_id: str
-
-
 class JobSubmitted(TimedRecord, frozen=True):
     """The submission of an entry of other_jobs began."""
 
@@ -91,7 +85,6 @@ RunRecord = (
     | FaultObserved
     | UsageSampled
     | RoundSummarised
-    | EvaluationPublished
     | JobSubmitted
     | ClientStartsSampled
     | LeaderObserved

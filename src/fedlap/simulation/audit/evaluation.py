@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.protocol.statistics import ComparisonResult
 from fedlap.simulation.audit import masking
 from fedlap.simulation.audit.ledger import Violation
 from fedlap.simulation.audit.round_sums import RoundInput
+from fedlap.simulation.history import EvaluationPublished
 
 # Of the fields "has a difference", "difference" and "steps" in docs/formats.md.
 _FIELD_INDICES, _WORD_INDICES, _AMPLITUDES = [3, 4, 7], [10, 11, 20], np.array([8, 8, 6])
@@ -28,7 +28,7 @@ class _EvaluationDocument(msgspec.Struct, frozen=True):
 
 
 def check_evaluation(
-    source: RoundInput, noise: NDArray[np.int64], published: ComparisonResult
+    source: RoundInput, noise: NDArray[np.int64], published: EvaluationPublished
 ) -> Iterator[Violation]:
     """`noise` has one row per evaluation set: the noise that the key holders added to its words."""
     terms = msgspec.json.decode(source.descriptor_text, type=_EvaluationDocument).masking

@@ -24,9 +24,14 @@ from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
 from fedlap.simulation.audit.round_sums import RoundInput, RoundSums, sum_round
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
 from fedlap.simulation.audit.unmasking import RoundMeans, Unmasker
-from fedlap.simulation.history import MaskSumServed, RevisionSampled, VersionInstalled, get_payload_directory
+from fedlap.simulation.history import (
+    EvaluationPublished,
+    MaskSumServed,
+    RevisionSampled,
+    VersionInstalled,
+    get_payload_directory,
+)
 from fedlap.simulation.history_files import History
-from fedlap.simulation.results import EvaluationPublished
 
 _MIN_PARALLEL_PARAMETERS = 10**9
 """Below this total, starting processes takes longer than the sums."""
@@ -74,7 +79,7 @@ class Recomputation(AbstractContextManager["Recomputation"]):
             yield from means.findings
             if self._ledger.job.spec.kind == "evaluation":
                 if self._published and means.set_noise is not None:
-                    yield from check_evaluation(source, means.set_noise, self._published[-1].result)
+                    yield from check_evaluation(source, means.set_noise, self._published[-1])
                 continue
             self._record_error(source, result, means.noiseless)
             if means.committed is None:

@@ -19,8 +19,9 @@ from fedlap.protocol.operator_messages import (
     RoundSummary,
 )
 from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.simulation.history import EvaluationPublished
 from fedlap.simulation.history_files import HistoryWriter
-from fedlap.simulation.results import EvaluationPublished, JobSubmitted, LeaderObserved, RoundSummarised
+from fedlap.simulation.results import JobSubmitted, LeaderObserved, RoundSummarised
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import RunPlan, ServerPlan, ServerRole
@@ -119,7 +120,8 @@ class JobMonitor:
                     is_submitted = True
                 self.record_summaries(status := await self._operator.get_job(job_id), writer)
                 if result := status.quality.comparison:
-                    writer.write_record(EvaluationPublished(time.time(), result, job_id))
+                    figures = result.client_count, result.difference, result.improved_share
+                    writer.write_record(EvaluationPublished(time.time(), job_id, *figures))
                 if status.phase == "finished":
                     return
             await asyncio.sleep(min(self._plan.train_seconds / 2, _SLOW_POLL_SECONDS))
