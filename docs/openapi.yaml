@@ -234,7 +234,7 @@ components:
       type: object
       properties:
         reason:
-          enum: [load_error, policy]
+          enum: [load_error, no_credential, policy]
         message: {type: string, maxLength: 500, default: ''}
       required: [reason]
     BudgetReport:

@@ -49,6 +49,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The cost ledger: a set of releases, on disk](cost-ledger.md) |
 |  | [A key lives for 30 days without a renewal](key-lifetime.md) |
 |  | [A sample of the fleet replaces the census](fleet-sample.md) |
+|  | [The funnel: one reason code per client](funnel.md) |
 |  | [Who holds the keys, and who counts the clients](key-custody.md) |
 |  | [Losses inside the masked sum](private-losses.md) |
 |  | [Quality under noise](noisy-quality.md) |

@@ -172,7 +172,8 @@ def test_job_without_clients_is_overdue_but_does_not_stop_a_rolling_restart(vers
         await asyncio.sleep(40)
         report = await cluster.diagnose()
         assert "No problems" not in format_report(report)
-        assert ([notice.code for notice in report.notices], report.problems) == (["job_overdue"], ())
+        expected_codes = ["job_overdue", "clients_failing"] if version else ["job_overdue"]
+        assert ([notice.code for notice in report.notices], report.problems) == (expected_codes, ())
 
     check_schedule(run_schedule)
 

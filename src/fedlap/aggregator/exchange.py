@@ -96,6 +96,6 @@ class ExchangeService:
                     idle_count,
                     fleet_snapshot=snapshot,
                     unadopted_job_ids=self._check_ins.invitations.unadopted_job_ids,
-                    outdated_ids=self._check_ins.format_gate.pop_refused_ids(),
+                    contacts=self._check_ins.pop_contacts(),
                 )
             )

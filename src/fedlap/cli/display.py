@@ -142,6 +142,8 @@ def format_status(status: JobStatus) -> str:
         )
     lines += [f"Plan: {escape_text(reason)}" for reason in status.plan_reasons]
     lines += [escape_text(refusal.describe_refusal()) for refusal in status.client_refusals]
+    if status.client_faults:
+        lines.append(f"Faults: {'; '.join(status.client_faults)}. See `fedlap fleet funnel {status.job_id}`.")
     shares = [item.released_share or 1.0 for item in status.history[-_RECENT_ROUND_COUNT:]]
     if shares and (share := statistics.median(shares)) < 1:
         lines.append(

@@ -14,6 +14,7 @@ from fedlap.cli import (
     client,
     cluster,
     demo,
+    fleet,
     issuer,
     job,
     key_holder,
@@ -36,6 +37,7 @@ app.add_typer(budget.app, name="budget")
 app.add_typer(cdn.app, name="cdn")
 app.add_typer(client.app, name="client")
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(fleet.app, name="fleet")
 app.add_typer(issuer.app, name="issuer")
 app.add_typer(job.app, name="job")
 app.add_typer(key_holder.app, name="key-holder")

@@ -141,6 +141,10 @@ class ClientAllocator:
     def remove_job(self, job_id: str) -> None:
         self._claimants.pop(job_id, None)
 
+    def find_job_id(self, client_id: str) -> str | None:
+        """Return the job that the client serves."""
+        return holder.job_id if (holder := self._find_holder(client_id)) else None
+
     def count_competing_clients(self, job_id: str) -> dict[str, int]:
         """Return by other job how many of its clients are eligible for `job_id`."""
         claimant = self._claimants.get(job_id)

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import msgspec
 
 from fedlap.coordinator.problems.aggregators import explain_restore_wait, find_aggregator_problems
-from fedlap.coordinator.problems.job import find_job_problem, is_caused_by_nodes
+from fedlap.coordinator.problems.job import find_client_problem, find_job_problem, is_caused_by_nodes
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.problems.replicas import GRANT_FIX, find_clock_problems, find_replica_problems
 from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids
@@ -91,6 +91,9 @@ def diagnose_cluster(
         queued_count = sum(job.job_id in item.awaited_job_ids for item in jobs)
         if problem := find_job_problem(job, queued_count, node_problems):
             (problems if is_caused_by_nodes(job) else notices).append(problem)
+        # A failed node also makes clients miss check-ins and deadlines.
+        if not node_problems and (notice := find_client_problem(job)):
+            notices.append(notice)
         is_masked = job.privacy != PLAIN_PRIVACY
         if job.phase == "running" and any(
             halts_job(item, job.job_id, is_masked=is_masked) for item in problems

@@ -18,6 +18,7 @@ from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.quality import add_statistics, assess_comparison, assess_quality
+from fedlap.coordinator.funnel.outcomes import ClientOutcomes
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -55,6 +56,7 @@ class JobRunner:
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self.feedback = FeedbackCollector(chain.descriptor)
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time(), pool.get_fleet_sample())
+        self.outcomes = ClientOutcomes(self.scheduler.invitations)
         self.change_count = 0
         self.incomplete_round: IncompleteRound | None = None
         self._uninvited_ids: set[str] = set()
@@ -71,7 +73,8 @@ class JobRunner:
 
     @property
     def is_model_unusable(self) -> bool:
-        has_errors = self.feedback.count_load_errors() >= self.chain.descriptor.min_updates
+        failed_clients = self._pool.get_fleet_sample().get_failed_clients(self.job_id, "load_error")
+        has_errors = failed_clients.estimate_count() >= self.chain.descriptor.min_updates
         return has_errors and not self.chain.latest_version and not self.scheduler.invitations.readiness.ready
 
     @property
@@ -217,6 +220,7 @@ class JobRunner:
             self._report_progress()
             self._pool.sample_load(self.job_id, self._load, get_time())
             has_new_deadline = self.scheduler.refresh_plans(get_time())
+            self.outcomes.record_readiness(self.member_ids)
             limits = {item.number: self._limit_stripes(item) for item in self.scheduler.open_rounds}
             if has_new_deadline or any(announced_limits.get(key) != limit for key, limit in limits.items()):
                 announced_limits = limits
@@ -321,6 +325,8 @@ class JobRunner:
             transfer_share = plan.transfer_seconds / plan.period_seconds
             scheduler.invitations.budget.saturation = self._load.compute_saturation(transfer_share)
         step_counts = [contribution.step_count for contribution in version.contributions]
+        counted_ids = [contribution.client_id for contribution in version.contributions]
+        self.outcomes.record_commit(open_round.client_ids, counted_ids, get_time())
         scheduler.apply_record(self.job, get_time(), change.released_ids, step_counts)
         self._announce_record()
         fields = {

@@ -1,6 +1,7 @@
 """One term of leadership: runs the jobs and answers for the service."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 from collections.abc import Callable
@@ -12,6 +13,8 @@ from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time, wait_for_clock_change
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.failure_timeouts import compute_failure_timeouts
+from fedlap.coordinator.funnel.census import classify_fleet, classify_known_clients
+from fedlap.coordinator.funnel.summary import create_funnel, summarise_failures
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
@@ -29,6 +32,9 @@ from fedlap.coordinator.state.service_state import (
 )
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
+from fedlap.protocol.attributes import validate_attribute_name
+from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.funnel import Funnel
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import JobStatus, OpenRoundStatus
 from fedlap.protocol.wording import format_count
@@ -40,6 +46,7 @@ from fedlap.runtime.tasks import run_until_first_exit
 _TIMEOUT_UPDATE_SECONDS = 0.1
 # A new leader serves the other jobs after this time, even if one is still loading.
 _MAX_LOAD_WAIT_SECONDS = 2.0
+_ENROLLED_COUNT_TIMEOUT_SECONDS = 0.5
 
 
 class Leader:
@@ -65,6 +72,7 @@ class Leader:
         self._seal_attempt_numbers = itertools.count(1)
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders, self._is_masked)
         self._progress = ProgressWatch(store)
+        self._enrolled_count = 0
         self.submission_lock = self._registrations.lock
 
     @property
@@ -98,11 +106,9 @@ class Leader:
         reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job, self.store.state)
         if job.phase == "running" and not runner and (failure := self._supervisor.get_failure(job.job_id)):
             reason += f", after this error: {failure.message}"
-        refusals = (
-            runner.feedback.summarise_refusals() + self.pool.outdated_clients.summarise_refusals()
-            if runner
-            else ()
-        )
+        fleet = self.pool.get_fleet_sample()
+        entries = classify_known_clients(job.job_id, fleet, runner) if runner else {}
+        refusals, faults = summarise_failures(entries.values(), fleet.present.estimate_count())
         if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
             clients = format_count(sum(item.client_count for item in refusals), "client")
             reason += f"; {clients} cannot take part"
@@ -147,9 +153,22 @@ class Leader:
             ),
             plan_reasons=runner.scheduler.list_reasons() if runner else (),
             client_refusals=refusals,
+            client_faults=faults,
             expired_job_ids=job.expired_job_ids,
             awaited_job_ids=job.awaited_job_ids,
         )
+
+    async def fetch_funnel(self, job_id: str, by: str) -> Funnel:
+        """While the key holders do not answer, it has their last known count of enrolled clients."""
+        validate_attribute_name(by)
+        with contextlib.suppress(TimeoutError, FedlapError):
+            async with asyncio.timeout(_ENROLLED_COUNT_TIMEOUT_SECONDS):
+                self._enrolled_count = (await self.key_holders.get_policy()).enrolled_count
+        job, fleet, now = self.store.state.get_job(job_id), self.pool.get_fleet_sample(), get_time()
+        fleet.discard_expired_clients(now)
+        runner, allocator = self._supervisor.runners.get(job_id), self._supervisor.allocator
+        entries = classify_fleet(job, fleet, runner, allocator.find_job_id, now)
+        return create_funnel(job_id, job.latest_version, entries, self._enrolled_count, by)
 
     def _explain_missing_clients(self, job: JobRecord) -> list[str]:
         if eligibility := job.spec.eligibility:

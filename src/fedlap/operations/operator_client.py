@@ -23,6 +23,7 @@ from fedlap.protocol.accountability import (
     AuditLogPage,
     SignatureReply,
 )
+from fedlap.protocol.attributes import RELEASE_ATTRIBUTE, validate_attribute_name
 from fedlap.protocol.cdn import CDN_COMMAND_PATH, CdnCommand, CdnReply, CdnSettings
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import (
@@ -34,6 +35,7 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.protocol.fleet_messages import EligibleClients
+from fedlap.protocol.funnel import FUNNEL_PATH, Funnel
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.protocol.periods import Periods
 from fedlap.runtime.leader_finder import LeaderFinder
@@ -107,6 +109,12 @@ class OperatorClient:
     async def get_job(self, job_id: str) -> api.JobStatus:
         path = api.JOB_PATH.format(job_id=quote(job_id, safe=""))
         return await self._call_leader("GET", path, None, api.JobStatus)
+
+    async def get_funnel(self, job_id: str, by: str = RELEASE_ATTRIBUTE) -> Funnel:
+        """Return the job's clients by stage and reason code, grouped by the attribute `by`."""
+        validate_attribute_name(by)
+        path = FUNNEL_PATH.format(job_id=quote(job_id, safe=""))
+        return await self._call_leader("GET", f"{path}?by={by}", None, Funnel)
 
     async def list_jobs(self) -> api.JobList:
         return await self._call_leader("GET", api.JOBS_PATH, None, api.JobList)

@@ -26,15 +26,16 @@ def create_attributes(values: Mapping[str, str | float | bool], release: str) ->
     attributes = {RELEASE_ATTRIBUTE: release}
     for name, value in values.items():
         text = msgspec.json.encode(value).decode() if type(value) in (bool, int, float) else value
-        _check_text(
-            name,
-            AttributeName,
-            "an attribute's name must be a letter and up to 31 letters, digits, '_' or '-'",
-        )
+        validate_attribute_name(name)
         attributes[name] = _check_text(
             text, AttributeValue, f"attribute {name} must have 1 to 64 printable characters"
         )
     return attributes
+
+
+def validate_attribute_name(name: str) -> None:
+    requirement = "an attribute's name must be a letter and up to 31 letters, digits, '_' or '-'"
+    _check_text(name, AttributeName, requirement)
 
 
 def _check_text(text: object, text_type: object, requirement: str) -> str:

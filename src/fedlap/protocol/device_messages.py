@@ -53,14 +53,14 @@ class PaceReport(Message, frozen=True):
     """From the end of a round until its update is encoded. The next round runs meanwhile."""
 
 
-RefusalReason = Literal["load_error", "policy"]
+RefusalReason = Literal["load_error", "no_credential", "policy"]
 
 
 class JobRefusal(Message, frozen=True):
     """Why the client cannot take part in CheckIn.job_id."""
 
     reason: RefusalReason
-    """load_error: the trainer cannot load the model. policy: the client's policy forbids the job."""
+    """The model does not load, the credential is missing or expired, or the policy forbids the job."""
     message: Annotated[str, msgspec.Meta(max_length=MAX_REFUSAL_LENGTH)] = ""
     """Untrusted text for the operator."""
 

@@ -1,5 +1,7 @@
 """The stored and wire form of aggregation/fleet/fleet_sample.py, and the estimates from it."""
 
+from typing import Literal
+
 import msgspec
 
 from fedlap.protocol.attributes import Attributes
@@ -25,6 +27,21 @@ class SampledClient(Message, frozen=True):
     periods: Periods = ()
     unavailable_cost: float = 0.0
     """The job's whole budget in `account` less remaining_cost. A restore can drop the job's descriptor."""
+    retry_seconds: float | None = 0.0
+    """As in its latest ClientContact."""
+    task_end_seconds: float | None = None
+    message: str = ""
+    """Untrusted: that of its refusal."""
+
+
+class ClientContact(msgspec.Struct, frozen=True, array_like=True):
+    """How an aggregator has answered a sampled client's check-in."""
+
+    client_id: str
+    token_id: str
+    retry_seconds: float | None = None
+    """The time until its next check-in. None if it has said that it is unavailable."""
+    rejection: Literal["format", "token_expired", "revoked"] | None = None
 
 
 class SampleSnapshot(Message, frozen=True):
@@ -61,4 +78,5 @@ class EligibleClients(msgspec.Struct, frozen=True, kw_only=True):
 class FleetSnapshot(Message, frozen=True):
     present: SampleSnapshot = SampleSnapshot()
     measured: dict[str, SampleSnapshot] = msgspec.field(default_factory=dict)
-    """Both are as in FleetSample."""
+    failures: dict[str, dict[str, SampleSnapshot]] = msgspec.field(default_factory=dict)
+    """All are as in FleetSample."""

@@ -9,7 +9,7 @@ from fedlap.protocol.announcements import Announcement, ClientReport
 from fedlap.protocol.cdn import CdnSettings
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import Digest, Identifier, Message
-from fedlap.protocol.fleet_messages import FleetSnapshot
+from fedlap.protocol.fleet_messages import ClientContact, FleetSnapshot
 from fedlap.protocol.log import LogReference
 
 # Served by every coordinator.
@@ -160,8 +160,8 @@ class ExchangeReply(Message, frozen=True):
     """Of the other clients, which any job may invite."""
     idle_count: int = 0
     """Uninvited clients that are due to return to this aggregator."""
-    outdated_ids: frozenset[str] = frozenset()
-    """The clients that were refused for their format since the previous reply."""
+    contacts: tuple[ClientContact, ...] = ()
+    """Since the previous reply."""
     fleet_snapshot: FleetSnapshot | None = None
     unadopted_job_ids: frozenset[str] = frozenset()
     """The jobs of the request's announcement whose view is not loaded. The leader sends them again."""

@@ -8,11 +8,11 @@ import msgspec
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.funnel import describe_loss
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.layout import ModelLayout
 from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.statistics import Gain, JobQuality, RoundStatistics
-from fedlap.protocol.wording import format_count
 
 JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
@@ -188,19 +188,15 @@ class RefusalSummary(msgspec.Struct, frozen=True):
     """Clients that cannot take part in a job."""
 
     reason: str
+    """A key of funnel.LOSS_REASONS."""
     client_count: int
     message: str
     """Untrusted text from the clients."""
+    is_estimate: bool = False
 
     def describe_refusal(self) -> str:
-        count = self.client_count
-        if self.reason == "no_examples":
-            return f"{format_count(count, 'client has', 'clients have')} no usable training examples."
-        if self.reason == "format":
-            return f"{format_count(count, 'client is', 'clients are')} refused: {self.message}"
-        if self.reason == "load_error":
-            return f"{format_count(count, 'client')} cannot load the model: {self.message}"
-        return f"The policy of {format_count(count, 'client')} refuses the job: {self.message}"
+        text = describe_loss(self.reason, self.client_count, self.is_estimate)
+        return f"{text}: {self.message}" if self.message else f"{text}."
 
 
 class OpenRoundStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -244,6 +240,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     plan_reasons: tuple[str, ...] = ()
     """Why the period, the cohort and the invitations are what they are."""
     client_refusals: tuple[RefusalSummary, ...] = ()
+    client_faults: tuple[str, ...] = ()
+    """Describes each fault that affects a large share of the clients."""
     history: tuple[RoundSummary, ...] = ()
     privacy: str = ""
     quality: JobQuality = JobQuality()

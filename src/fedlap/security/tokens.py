@@ -5,7 +5,7 @@ import secrets
 import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import jwt
 import msgspec
@@ -36,6 +36,15 @@ class Identity(NamedTuple):
     role: Role
     subject: str
     token_id: str
+
+
+class RejectedTokenError(UnauthenticatedError):
+    """The token's signature is valid, so its identity is known."""
+
+    def __init__(self, identity: Identity, reason_code: Literal["token_expired", "revoked"]) -> None:
+        state = "is revoked" if reason_code == "revoked" else "has expired"
+        super().__init__(f"the token of {identity.subject} {state}")
+        self.identity, self.reason_code = identity, reason_code
 
 
 class TokenKey(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -199,7 +208,7 @@ class TokenVerifier:
         """Return the token's identity at `unix_seconds`, by default now, or raise UnauthenticatedError."""
         identity, expiry_unix_seconds = self._get_verified(token)
         if not (self._get_time() if unix_seconds is None else unix_seconds) < expiry_unix_seconds:
-            raise UnauthenticatedError(f"the token of {identity.subject} has expired")
+            raise RejectedTokenError(identity, "token_expired")
         self._refuse_revoked(identity)
         return identity
 
@@ -223,7 +232,7 @@ class TokenVerifier:
 
     def _refuse_revoked(self, identity: Identity) -> None:
         if self.is_revoked(identity):
-            raise UnauthenticatedError(f"the token of {identity.subject} is revoked")
+            raise RejectedTokenError(identity, "revoked")
 
     def is_revoked(self, identity: Identity) -> bool:
         # A subject entry skips nodes: revoking a device that shares a node's name must not stop that node.

@@ -7,7 +7,7 @@ from aiohttp import web
 from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError, UnconfirmedRevocationsError
 from fedlap.protocol.operator_messages import HEALTH_FALLBACK_QUERY
 from fedlap.security.roles import NODE_ROLES, Role
-from fedlap.security.tokens import Identity, TokenVerifier
+from fedlap.security.tokens import Identity, RejectedTokenError, TokenVerifier
 from fedlap.transport.request_body import get_connection
 from fedlap.transport.request_pacer import RequestPacer
 
@@ -27,6 +27,7 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
     Without `roles`, a path under /v1, /node or /operator admits only device, coordinator or operator.
     With `is_deferrable=False`, a request does not wait for the node's revocations to be current.
     With `has_health_fallback=True`, the handler reads HEALTH_ONLY_KEY, and callers may opt in to that.
+    `on_rejection` is called with each RejectedTokenError.
     """
     options = dict(route.kwargs)
     prefix = route.path.split("/")[1]
@@ -35,25 +36,33 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
     roles: Collection[Role] | None = options.pop("roles") if "roles" in options else [_DEFAULT_ROLES[prefix]]
     is_deferrable = options.pop("is_deferrable", True)
     has_health_fallback = options.pop("has_health_fallback", False)
+    on_rejection = options.pop("on_rejection", lambda error: None)
+
+    async def authorise_request(request: web.Request, roles: Collection[Role]) -> None:
+        request[IDENTITY_KEY] = identity = verify_bearer_token(
+            request.headers.get("Authorization", ""), verifier
+        )
+        require_role(identity, roles)
+        is_node = identity.role in NODE_ROLES
+        get_connection(request).mark_authenticated(None if is_node else identity.subject)
+        if not is_node:
+            await request.app[PACER_KEY].wait_for_admission(identity.subject)
+        request[HEALTH_ONLY_KEY] = False
+        try:
+            if is_deferrable:
+                await verifier.confirm_identity(identity)
+        except UnconfirmedRevocationsError:
+            if not (has_health_fallback and HEALTH_FALLBACK_QUERY.items() <= set(request.query.items())):
+                raise
+            request[HEALTH_ONLY_KEY] = True
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        if roles is not PUBLIC:
-            request[IDENTITY_KEY] = identity = verify_bearer_token(
-                request.headers.get("Authorization", ""), verifier
-            )
-            require_role(identity, roles)
-            is_node = identity.role in NODE_ROLES
-            get_connection(request).mark_authenticated(None if is_node else identity.subject)
-            if not is_node:
-                await request.app[PACER_KEY].wait_for_admission(identity.subject)
-            request[HEALTH_ONLY_KEY] = False
-            try:
-                if is_deferrable:
-                    await verifier.confirm_identity(identity)
-            except UnconfirmedRevocationsError:
-                if not (has_health_fallback and HEALTH_FALLBACK_QUERY.items() <= set(request.query.items())):
-                    raise
-                request[HEALTH_ONLY_KEY] = True
+        try:
+            if roles is not PUBLIC:
+                await authorise_request(request, roles)
+        except RejectedTokenError as error:
+            on_rejection(error)
+            raise
         return await route.handler(request)
 
     return web.RouteDef(route.method, route.path, handle_request, options)

@@ -13,9 +13,10 @@ from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.eligibility import Condition, is_eligible
-from fedlap.protocol.fleet_messages import FleetSnapshot, SampledClient, SampleSnapshot
+from fedlap.protocol.fleet_messages import ClientContact, FleetSnapshot, SampledClient, SampleSnapshot
 from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import FormalGuarantee
+from fedlap.security.generations import list_token_keys
 
 RETENTION_SECONDS = 7 * 86_400.0
 _EXPIRY_INTERVAL_SECONDS = 600.0
@@ -23,6 +24,10 @@ _EXPIRY_INTERVAL_SECONDS = 600.0
 _RECENT_JOB_SECONDS = 3600.0
 _MAX_JOB_COUNT = 36
 _MAX_OLD_JOB_COUNT = 4
+# A failure's sample exceeds this only as far as it must to have all of its clients that are in `present`.
+_FAILURE_SAMPLE_SIZE = 512
+ALL_JOBS = ""
+"""In place of a job id, for the clients whose check-ins are rejected."""
 
 ClientSample = HashSample[SampledClient]
 
@@ -32,6 +37,19 @@ def is_unable_to_train(check_in: CheckIn) -> bool:
     refusal = check_in.refusal
     is_refused = refusal is not None and (refusal.reason != "policy" or check_in.budget is None)
     return is_refused or check_in.is_credential_refused or not check_in.has_examples
+
+
+def _find_failure(check_in: CheckIn, version: int) -> str | None:
+    """Return the reason code for which the client cannot contribute after `version` of its job."""
+    refusal, budget = check_in.refusal, check_in.budget
+    if refusal is not None:
+        return "budget_spent" if refusal.reason == "policy" and budget is not None else refusal.reason
+    if not check_in.has_examples:
+        return "no_examples"
+    if check_in.is_credential_refused:
+        return "credential_refused"
+    is_spent = budget is not None and not budget.remaining_rounds and budget.last_charged_round <= version
+    return "budget_spent" if is_spent else None
 
 
 def _merge_client(sample: ClientSample, client: SampledClient) -> None:
@@ -58,6 +76,8 @@ class FleetSample:
 
         They are a small part of a large fleet, so they need a sample of their own.
         """
+        self.failures: dict[str, dict[str, ClientSample]] = {}
+        """By job or ALL_JOBS, and by reason code, so that a common failure hides no rare one."""
         self.revocations: Container[str] = ()
         self.revocation_change_count = 0
         self._next_expiry_at = -math.inf
@@ -81,16 +101,25 @@ class FleetSample:
         if job_id is not None and guarantee is not None:
             self._recent_jobs[job_id] = version, now
         if self.present.is_sampled(client_id):
-            was_unable = client_id in self.present.values and self.present.values[client_id].is_unable
+            known = self.present.values.get(client_id, client)
+            self._record_failure(ALL_JOBS, None, client)
             _merge_client(
                 self.present,
                 replace(
                     client,
-                    is_unable=is_unable or (was_unable and not is_loaded),
+                    is_unable=is_unable or (known.is_unable and not is_loaded),
                     attributes=check_in.attributes,
+                    retry_seconds=known.retry_seconds,
+                    task_end_seconds=check_in.task_end_seconds,
                     first_versions={key: number for key, (number, _) in self._recent_jobs.items()},
                 ),
             )
+        if job_id is not None and (reason_code := _find_failure(check_in, version)):
+            message = check_in.refusal.message if check_in.refusal else ""
+            failed_client = replace(client, attributes=check_in.attributes, message=message)
+            self._record_failure(job_id, reason_code, failed_client)
+        elif job_id is not None:
+            self._record_failure(job_id, None, client)
         is_measured = is_unable or (check_in.budget is not None and (is_loaded or check_in.refusal))
         if job_id is not None and is_measured:
             budget = None if is_unable else check_in.budget
@@ -98,6 +127,23 @@ class FleetSample:
                 cost = compute_max_cost(guarantee.epsilon, guarantee.delta) - budget.remaining_cost
                 client = replace(client, account=guarantee.account, periods=periods, unavailable_cost=cost)
             _merge_client(self._open_job(job_id), replace(client, budget=budget, first_budget=budget))
+
+    def record_contact(self, contact: ClientContact, now: float) -> bool:
+        """Return whether the client is in the sample."""
+        client_id, known = contact.client_id, self.present.values.get(contact.client_id)
+        if contact.rejection is not None:
+            known = known or self.get_failed_clients(ALL_JOBS, contact.rejection).values.get(client_id)
+            client = SampledClient(
+                client_id, contact.token_id, now, attributes=known.attributes if known else {}
+            )
+            self._record_failure(ALL_JOBS, contact.rejection, client)
+            return client_id in self.get_failed_clients(ALL_JOBS, contact.rejection).values
+        if known is not None:
+            self.present.values[client_id] = replace(known, seen_at=now, retry_seconds=contact.retry_seconds)
+        return known is not None
+
+    def get_failed_clients(self, job_id: str, reason_code: str) -> ClientSample:
+        return self.failures.get(job_id, {}).get(reason_code) or ClientSample()
 
     def record_load_failure(self, client_id: str, token_id: str, job_id: str, now: float) -> None:
         _merge_client(self._open_job(job_id), SampledClient(client_id, token_id, now, is_unable=True))
@@ -110,21 +156,27 @@ class FleetSample:
         return self.present.weight * sum(not self.present.values[key].is_unable for key in client_ids)
 
     def is_revoked(self, client_id: str, token_id: str) -> bool:
-        return f"subject:{client_id}" in self.revocations or f"token:{token_id}" in self.revocations
+        return any(key in self.revocations for key in list_token_keys(client_id, token_id))
 
     def apply_revocations(self, revocations: Container[str], change_count: int) -> None:
         """`change_count` identifies their content. A client counts again with another token."""
         if change_count == self.revocation_change_count:
             return
         self.revocations, self.revocation_change_count = revocations, change_count
-        for sample in (self.present, *self.measured.values()):
+        for client in self.present.values.values():
+            if self.is_revoked(client.client_id, client.token_id):
+                self._record_failure(ALL_JOBS, "revoked", client)
+        revoked = self.get_failed_clients(ALL_JOBS, "revoked")
+        for sample in {self.present, *self.measured.values(), *self._list_failure_samples()} - {revoked}:
             items = sample.values.items()
             sample.values = {key: item for key, item in items if not self.is_revoked(key, item.token_id)}
 
     def discard_expired_clients(self, now: float) -> None:
         if now >= self._next_expiry_at:
-            self._next_expiry_at, items = now + _EXPIRY_INTERVAL_SECONDS, self.present.values.items()
-            self.present.values = {key: item for key, item in items if item.seen_at > now - RETENTION_SECONDS}
+            self._next_expiry_at = now + _EXPIRY_INTERVAL_SECONDS
+            for sample in (self.present, *self._list_failure_samples()):
+                items = sample.values.items()
+                sample.values = {key: item for key, item in items if item.seen_at > now - RETENTION_SECONDS}
             min_time = now - _RECENT_JOB_SECONDS
             self._recent_jobs = {key: item for key, item in self._recent_jobs.items() if item[1] > min_time}
             self._limit_jobs(_MAX_OLD_JOB_COUNT, min_time)
@@ -138,7 +190,11 @@ class FleetSample:
             return SampleSnapshot(tuple(clients), sample.bit_count)
 
         measured = {job_id: copy_sample(sample) for job_id, sample in self.measured.items()}
-        return FleetSnapshot(copy_sample(self.present), measured)
+        failures = {
+            job_id: {code: copy_sample(sample) for code, sample in samples.items()}
+            for job_id, samples in self.failures.items()
+        }
+        return FleetSnapshot(copy_sample(self.present), measured, failures)
 
     def merge_snapshot(self, snapshot: FleetSnapshot, now: float) -> None:
         for job_id, part in ((None, snapshot.present), *snapshot.measured.items()):
@@ -147,8 +203,39 @@ class FleetSample:
             for client in part.clients:
                 if not self.is_revoked(client.client_id, client.token_id):
                     _merge_client(sample, replace(client, seen_at=client.seen_at + now))
+        for job_id, parts in snapshot.failures.items():
+            for code, part in parts.items():
+                self._open_failure_sample(job_id, code).raise_bit_count(part.bit_count)
+                for client in part.clients:
+                    if code == "revoked" or not self.is_revoked(client.client_id, client.token_id):
+                        self._record_failure(job_id, code, replace(client, seen_at=client.seen_at + now))
+        for client in self.present.values.values():
+            self._record_failure(ALL_JOBS, None, client)
         self._limit_jobs(_MAX_JOB_COUNT)
         self._next_expiry_at = -math.inf
+
+    def _record_failure(self, job_id: str, reason_code: str | None, client: SampledClient) -> None:
+        """Replace the client's earlier failure in `job_id`. A `reason_code` of None only deletes it."""
+        for sample in self.failures[job_id].values() if job_id in self.failures else ():
+            if (known := sample.values.get(client.client_id)) is not None:
+                if known.seen_at > client.seen_at:
+                    return
+                del sample.values[client.client_id]
+        if reason_code is not None:
+            sample, max_bit_count = self._open_failure_sample(job_id, reason_code), self.present.bit_count
+            if job_id == ALL_JOBS:  # The leader hears of a later success only for the clients of `present`.
+                sample.raise_bit_count(max_bit_count)
+            elif len(sample.values) >= _FAILURE_SAMPLE_SIZE:
+                sample.raise_bit_count(min(sample.bit_count + 1, max_bit_count))
+            sample.put_value(client.client_id, client)
+
+    def _open_failure_sample(self, job_id: str, reason_code: str) -> ClientSample:
+        if job_id != ALL_JOBS:
+            self._open_job(job_id)
+        return self.failures.setdefault(job_id, {}).setdefault(reason_code, ClientSample())
+
+    def _list_failure_samples(self) -> list[ClientSample]:
+        return [sample for samples in self.failures.values() for sample in samples.values()]
 
     def _open_job(self, job_id: str) -> ClientSample:
         if job_id not in self.measured:
@@ -167,3 +254,4 @@ class FleetSample:
         )
         for _, job_id in old_jobs[max_count:]:
             del self.measured[job_id]
+            self.failures.pop(job_id, None)

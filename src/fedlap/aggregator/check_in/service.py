@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.aggregator.check_in.final_installs import FinalInstalls
-from fedlap.aggregator.check_in.format_gate import FormatGate
+from fedlap.aggregator.check_in.format_gate import CheckInHeader, find_format_refusal
 from fedlap.aggregator.check_in.idle_clients import IdleClients
 from fedlap.aggregator.check_in.invitations import Invitations
 from fedlap.aggregator.check_in.replies import ReplyBuilder, create_uninvited_reply, describe_job
@@ -26,10 +26,11 @@ from fedlap.protocol.device_messages import (
 )
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
+from fedlap.protocol.fleet_messages import ClientContact
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.signed_urls import create_cdn_access
-from fedlap.security.tokens import Identity
+from fedlap.security.tokens import Identity, RejectedTokenError
 from fedlap.transport.access import PACER_KEY
 from fedlap.transport.server import create_response, get_identity, read_body
 
@@ -59,8 +60,9 @@ class CheckInService:
         self._announced: dict[str, ChangeSignal] = collections.defaultdict(ChangeSignal)
         """By job id."""
         self._resumptions = asyncio.Semaphore(_RESUMPTIONS_PER_ITERATION)
-        self.format_gate = FormatGate()
-        self.routes = [web.post(CHECK_IN_PATH, self._handle_check_in)]
+        self._contacts: dict[str, ClientContact] = {}
+        """By sampled client, the latest one since the previous exchange."""
+        self.routes = [web.post(CHECK_IN_PATH, self._handle_check_in, on_rejection=self.record_rejection)]
 
     def get_replies(self, job_id: str) -> ReplyBuilder:
         if job_id not in self.invitations.jobs:
@@ -106,14 +108,29 @@ class CheckInService:
     async def answer_request(
         self, identity: Identity, body: bytes, authorised_unix_seconds: float
     ) -> CheckInReply:
-        if refusal := self.format_gate.find_refusal(identity.subject, body):
+        header = decode_message(body, CheckInHeader)
+        if refusal := find_format_refusal(header.format_version):
+            if not header.is_probe:
+                self._record_contact(ClientContact(identity.subject, identity.token_id, rejection="format"))
             return refusal
         request = decode_message(body, CheckIn)
         reply = await self.answer_check_in(identity.subject, identity.token_id, request)
+        will_return = request.is_available or request.is_job_declined
+        retry_seconds = reply.retry_after_seconds if will_return else None
+        self._record_contact(ClientContact(identity.subject, identity.token_id, retry_seconds))
         if reply.job is not None and (view := self._state.view) and view.cdn:
             reply = replace(reply, cdn=create_cdn_access(view.cdn, authorised_unix_seconds))
         job_ids = filter(None, (request.job_id, *request.other_job_rounds))
         return replace(reply, open_job_ids=tuple(filter(self._state.is_job_open, job_ids)))
+
+    def record_rejection(self, error: RejectedTokenError) -> None:
+        role, client_id, token_id = error.identity
+        if role == "device":
+            self._record_contact(ClientContact(client_id, token_id, rejection=error.reason_code))
+
+    def pop_contacts(self) -> tuple[ClientContact, ...]:
+        contacts, self._contacts = self._contacts, {}
+        return tuple(contacts.values())
 
     async def answer_check_in(self, client_id: str, token_id: str, request: CheckIn) -> CheckInReply:
         await self._exchanged.wait_until(lambda: self.invitations.announcement, _DECISION_TIMEOUT_SECONDS)
@@ -159,6 +176,10 @@ class CheckInService:
             tuple(reports.get(None, ())),
             self._idle_clients.count_waiting_clients(now),
         )
+
+    def _record_contact(self, contact: ClientContact) -> None:
+        if self.fleet_sample.record_contact(contact, time.monotonic()):
+            self._contacts[contact.client_id] = contact
 
     def _record_check_in(self, client_id: str, token_id: str, request: CheckIn) -> bool:
         """Return whether the leader may answer the report with an invitation."""

@@ -26,8 +26,9 @@ class WorkerSettings(msgspec.Struct):
 class WorkerRequest(msgspec.Struct, array_like=True):
     number: int
     identity: Identity | str
-    """Its signature and expiry are verified. A text says why the token is refused."""
+    """Its signature is verified. A text says why the token is refused."""
     body: bytes
+    is_expired: bool = False
 
 
 class WorkerReply(msgspec.Struct, array_like=True):

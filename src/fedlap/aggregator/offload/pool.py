@@ -25,6 +25,7 @@ from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError, UnauthenticatedError
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.security.tokens import RejectedTokenError
 from fedlap.transport.access import require_role
 from fedlap.transport.middleware import create_error_response
 from fedlap.transport.request_pacer import RequestPacer
@@ -158,6 +159,8 @@ class WorkerPool:
         try:
             reply = WorkerReply(request.number, 200, {}, await self._answer_request(request))
         except FedlapError as error:
+            if isinstance(error, RejectedTokenError):
+                self._check_ins.record_rejection(error)
             response = create_error_response(error)
             assert isinstance(response.body, bytes)
             headers = {str(name): value for name, value in response.headers.items()}
@@ -168,6 +171,8 @@ class WorkerPool:
     async def _answer_request(self, request: WorkerRequest) -> bytes:
         if isinstance(identity := request.identity, str):
             raise UnauthenticatedError(identity)
+        if request.is_expired:
+            raise RejectedTokenError(identity, "token_expired")
         require_role(identity, ["device"])
         await self._pacer.wait_for_admission(identity.subject)
         await self._node.verifier.confirm_identity(identity)

@@ -26,7 +26,7 @@ from fedlap.aggregator.offload.channel import (
 from fedlap.protocol.device_messages import CHECK_IN_PATH, IDLE_CHECK_IN_ALPN, MAX_CHECK_IN_SIZE_BYTES
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ErrorReply, InvalidInputError, UnauthenticatedError
-from fedlap.security.tokens import Identity, TokenVerifier
+from fedlap.security.tokens import Identity, RejectedTokenError, TokenVerifier
 from fedlap.transport.access import verify_bearer_token
 from fedlap.transport.header_limit import MAX_HEADER_SIZE_BYTES
 from fedlap.transport.server import MESSAGE_TIMEOUT_SECONDS
@@ -99,11 +99,16 @@ class _Connection(asyncio.Protocol):
             self._transport.pause_reading()
             self._accepts_gzip = "gzip" in headers.get("accept-encoding", "")
             identity: Identity | str
+            is_expired = False
             try:
                 identity = verify_bearer_token(headers.get("authorization", ""), self._worker.verifier)
+            except RejectedTokenError as error:  # A worker has no revocations.
+                identity, is_expired = error.identity, True
             except UnauthenticatedError as error:
                 identity = str(error)
-            self._worker.channel.send_message(WorkerRequest(self._number, identity, body[:size_bytes]))
+            self._worker.channel.send_message(
+                WorkerRequest(self._number, identity, body[:size_bytes], is_expired)
+            )
 
 
 async def _serve_connections(settings: WorkerSettings) -> None:

@@ -43,7 +43,9 @@ class PrivacyAccount:
         )
         if enrolment is not None:
             self.violation = find_policy_violation(job, enrolment, enrolment.identity_keys)
+        self.lacks_credential = enrolment is None
         if self.violation is None and job.masking and is_credential_expired:
+            self.lacks_credential = True
             self.violation = "the client's credential has expired: the key holders must enrol it again"
         self._charges: JobCharges | None = None
         """None unless the job has a budget."""

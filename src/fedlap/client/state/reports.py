@@ -17,7 +17,9 @@ def _find_refusal(job: JobState, is_participating: bool, now: float) -> JobRefus
         has_work = job.has_uncommitted_updates or job.find_assignment(now)
         is_due = not is_participating or (is_assigned and not has_work)
         reason = exhaustion if is_due else None
-    return JobRefusal("policy", reason) if reason else job.compute.load_error
+    if not reason:
+        return job.compute.load_error
+    return JobRefusal("no_credential" if job.privacy.lacks_credential else "policy", reason)
 
 
 def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> CheckIn:

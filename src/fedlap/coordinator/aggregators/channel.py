@@ -201,8 +201,6 @@ class AggregatorChannels:
             for job_id in announcement.jobs.keys() - reply.unadopted_job_ids:
                 session.job_numbers[job_id] = announcement.jobs[job_id].number
         reports = list(itertools.chain(reply.first_contacts, *reply.job_reports.values()))
-        pool.outdated_clients.add_clients(reply.outdated_ids)
-        pool.outdated_clients.remove_clients(report.client_id for report in reports)
         session.invited_ids = self._record_reports(reply)
         if request.is_takeover or (
             self._is_announcing and session.announcement_number < announcer.update_number()
@@ -225,7 +223,11 @@ class AggregatorChannels:
             if (runner := supervisor.runners.get(job_id)) and not runner.is_running:
                 with supervisor.contain_errors(job_id):
                     runner.record_reports(reports)
-        return supervisor.allocator.route_reports(reply.job_reports, reply.first_contacts, now)
+        invited_ids = supervisor.allocator.route_reports(reply.job_reports, reply.first_contacts, now)
+        # A snapshot includes the contacts, with their times.
+        for contact in reply.contacts if reply.fleet_snapshot is None else ():
+            sample.record_contact(contact, get_time())
+        return invited_ids
 
     def _compute_check_in_demand(self) -> dict[str, float]:
         lowest, highest = _DEMAND_RANGE

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.aggregators.latency import ExchangeLatencies
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
-from fedlap.coordinator.aggregators.outdated_clients import OutdatedClients
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS
 from fedlap.coordinator.scheduling.round_machine import ProgressReported, Reason
@@ -91,7 +90,6 @@ class AggregatorPool:
         self._inherited_rounds = {
             job.job_id: job.latest_version + len(job.cohorts) for job in store.state.jobs
         }
-        self.outdated_clients = OutdatedClients()
         self.latencies = ExchangeLatencies()
         self.answered_at = time.monotonic()
         """When any aggregator last answered."""

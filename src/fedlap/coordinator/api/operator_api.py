@@ -29,7 +29,9 @@ from fedlap.protocol.accountability import (
     AuditLogPage,
     SignatureReply,
 )
+from fedlap.protocol.attributes import RELEASE_ATTRIBUTE
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
+from fedlap.protocol.funnel import FUNNEL_PATH
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
 from fedlap.runtime.node import NodeContext
 from fedlap.security.manifest_signatures import sign_manifest
@@ -59,6 +61,7 @@ class OperatorApi:
         self.routes = [
             web.get(api.JOBS_PATH, self._list_jobs, roles=USER_ROLES),
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
+            web.get(FUNNEL_PATH, self._get_funnel, roles=USER_ROLES),
             web.get(api.OPERATOR_BLOB_PATH, self._send_blob, roles=USER_ROLES),
             web.get(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
             web.post(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
@@ -131,6 +134,10 @@ class OperatorApi:
     async def _get_job(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
         return create_response(leader.describe_job(leader.store.state.get_job(request.match_info["job_id"])))
+
+    async def _get_funnel(self, request: web.Request) -> web.Response:
+        leader, by = await self._confirm_leader(), request.query.get("by", RELEASE_ATTRIBUTE)
+        return create_response(await leader.fetch_funnel(request.match_info["job_id"], by))
 
     async def _count_commands(self, request: web.Request) -> web.Response:
         return create_response(api.CommandCount(len((await self._confirm_leader()).store.state.commands)))

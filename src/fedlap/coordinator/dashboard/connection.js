@@ -11,6 +11,7 @@ export class Connection {
   jobs = null; // The latest job data, which outlasts a missing leader.
   jobsTime = 0;
   answeredJobId = null; // The job id in the request that returned `jobs`.
+  funnelAttribute = "release";
   sourceUrl = location.origin;
   hasSourceFailed = false;
   #acceptedNumber = 0;
@@ -43,6 +44,11 @@ export class Connection {
     this.#pollCoordinators();
   }
 
+  selectFunnelAttribute(name) {
+    this.funnelAttribute = name;
+    this.selectJob(this.jobId);
+  }
+
   #pollCoordinators() {
     const otherUrls = this.hasLiveJobs ? [] : [location.origin, ...Object.values(this.overview?.coordinator_urls ?? {})];
     for (const url of [this.sourceUrl, ...otherUrls]) if (!this.#pendingUrls.has(url)) this.#pollCoordinator(url);
@@ -70,7 +76,7 @@ export class Connection {
 
   async #fetchOverview(url, jobId) {
     try {
-      const query = new URLSearchParams({ job: jobId, fallback: "health" });
+      const query = new URLSearchParams({ job: jobId, by: this.funnelAttribute, fallback: "health" });
       const response = await fetch(`${url}/dashboard/overview?${query}`, {
         headers: { Authorization: `Bearer ${this.token}` },
         signal: AbortSignal.any([this.#closing.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS)]),

@@ -16,8 +16,10 @@ from fedlap.coordinator.dashboard.job_view import (
 )
 from fedlap.coordinator.diagnosis import NodeRow, Problem, diagnose_cluster, list_node_rows
 from fedlap.coordinator.leader import Leader
+from fedlap.protocol.attributes import RELEASE_ATTRIBUTE
 from fedlap.protocol.encoding import MessageT, decode_message
 from fedlap.protocol.errors import FedlapError, TokenRefusedError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.funnel import Funnel
 from fedlap.protocol.operator_messages import (
     HEALTH_FALLBACK_QUERY,
     NODE_STATUS_PATH,
@@ -30,8 +32,8 @@ from fedlap.transport.access import PUBLIC, protect_route
 from fedlap.transport.middleware import create_error_response
 from fedlap.transport.server import create_response
 
-OVERVIEW_PATH = "/dashboard/overview"  # GET ?job=ID -> Overview; every coordinator answers
-_JOBS_PATH = "/dashboard/jobs"  # GET ?job=ID -> JobsOverview; the leader answers
+OVERVIEW_PATH = "/dashboard/overview"  # GET ?job=ID&by=ATTRIBUTE -> Overview; every coordinator answers
+_JOBS_PATH = "/dashboard/jobs"  # GET ?job=ID&by=ATTRIBUTE -> JobsOverview; the leader answers
 
 # Above the leader's timeout for probing the key holders. Twice this is below the page's request timeout.
 _PEER_TIMEOUT = aiohttp.ClientTimeout(total=2.5)
@@ -57,6 +59,7 @@ class JobsOverview(msgspec.Struct, frozen=True):
     entries: list[JobEntry]
     selected: JobView | None
     """The requested job if it exists, or else the oldest that runs or is paused, or the last that ran."""
+    funnel: Funnel | None = None
 
 
 class Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -131,7 +134,7 @@ class OverviewApi:
             async with self._node.http.request(
                 "GET",
                 url,
-                params={"job": request.query.get("job", ""), **HEALTH_FALLBACK_QUERY},
+                params={key: request.query.get(key, "") for key in ("job", "by")} | HEALTH_FALLBACK_QUERY,
                 headers={"Authorization": request.headers["Authorization"]},
                 timeout=_PEER_TIMEOUT,
             ) as response:
@@ -145,6 +148,7 @@ class OverviewApi:
         leader = self._require_leader()
         await leader.store.confirm_state()
         state, job_id = leader.store.state, request.query.get("job")
+        by = request.query.get("by") or RELEASE_ATTRIBUTE
         job, now = state.find_job(job_id or "") or next(iter(state.list_monitored_jobs()), None), get_time()
         return create_response(
             JobsOverview(
@@ -153,5 +157,6 @@ class OverviewApi:
                     for job in state.jobs
                 ],
                 None if job is None else create_job_view(leader.describe_job(job), now),
+                None if job is None else await leader.fetch_funnel(job.job_id, by),
             )
         )

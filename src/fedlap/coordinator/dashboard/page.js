@@ -50,6 +50,7 @@ getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("job-picker").addEventListener("change", (event) => {
   location.hash = new URLSearchParams({ job: event.target.value });
 });
+getElement("funnel-attribute").addEventListener("change", (event) => connection.selectFunnelAttribute(event.target.value));
 addEventListener("hashchange", () => {
   connection?.selectJob(getSelectedJobId());
   updatePage();

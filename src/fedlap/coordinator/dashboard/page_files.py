@@ -7,7 +7,7 @@ from aiohttp import web
 from fedlap.runtime.config import NodeConfig
 from fedlap.transport.access import PUBLIC
 
-_SCRIPT_NAMES = ("charts.js", "connection.js", "page.js", "views.js")
+_SCRIPT_NAMES = ("charts.js", "connection.js", "funnel.js", "page.js", "views.js")
 _FILES = {
     "/dashboard": ("index.html", "text/html"),
     "/dashboard/style.css": ("style.css", "text/css"),

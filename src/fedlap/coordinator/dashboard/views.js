@@ -1,6 +1,7 @@
 // Renders a connection's data. Text from the service is only ever inserted as text.
 
 import { createElement, drawChart } from "./charts.js";
+import { createFunnelRows } from "./funnel.js";
 
 const CHART_OPTIONS = {
   gain: { startsAtZero: false },
@@ -146,6 +147,13 @@ function renderJob(job, isLive) {
   }
 }
 
+function renderFunnel(funnel, selectedName) {
+  const names = new Set([...funnel.attribute_names, selectedName]);
+  renderChildren("funnel-attribute", [...names].map((name) => createElement("option", {}, name)));
+  if (getElement("funnel-attribute").value !== selectedName) getElement("funnel-attribute").value = selectedName;
+  renderChildren("funnel", createFunnelRows(funnel));
+}
+
 export function clearPage() {
   for (const id of renderedInputs.keys()) getElement(id).replaceChildren();
   renderedInputs.clear();
@@ -162,4 +170,5 @@ export function renderPage(connection) {
   renderChildren("job-notice", [createElement("p", {}, ...notices)]);
   getElement("job").hidden = !isShown;
   if (isShown) renderJob(jobs.selected, hasLiveJobs);
+  if (isShown && jobs.funnel) renderFunnel(jobs.funnel, connection.funnelAttribute);
 }

@@ -1,1 +1,1 @@
-"""What clients tell the operator: statistics, measured times and refusals."""
+"""What clients tell the operator: statistics and measured times."""

@@ -55,6 +55,15 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
     )
 
 
+def find_client_problem(job: JobStatus) -> Problem | None:
+    """The job may still commit, with the other clients."""
+    if not job.client_faults:
+        return None
+    message = f"Job {job.job_id} loses many clients: {'; '.join(job.client_faults)}."
+    fix = f"Run `fedlap fleet funnel {job.job_id}`, and see docs/runbook.md#a-job-loses-clients."
+    return Problem("clients_failing", None, message, fix, job.job_id)
+
+
 def is_caused_by_nodes(job: JobStatus) -> bool:
     """Return False if the job awaits its owner or some of its clients, which need not stop a restart."""
     if job.progress is None:

@@ -1,0 +1,6 @@
+# Tests changed for the funnel
+
+| Test | Change |
+|---|---|
+| `test_feedback.py`: four tests of the status's refusals | Moved to `coordinator/test_funnel.py` with the same reports and assertions. The count of 11,000 clients is now marked as an estimate |
+| `deterministic/test_status.py`: a job whose clients were killed has one notice | It has a second one, which says that they dropped out |

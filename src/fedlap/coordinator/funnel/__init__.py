@@ -1,0 +1,1 @@
+"""Where a job loses its clients. See journal/funnel.md."""

@@ -1,0 +1,83 @@
+"""Gives every client one reason code in a job, for the funnel and for the job's status. No I/O.
+
+The invited clients are counted exactly, each reported failure from its own sample, and all other clients
+from the fleet's sample. So the work does not grow with the fleet.
+"""
+
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from fedlap.aggregation.fleet.fleet_sample import ALL_JOBS, FleetSample
+from fedlap.coordinator.funnel.outcomes import COUNTED
+from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.state.service_state import JobRecord
+from fedlap.protocol.eligibility import describe_condition, meets_condition
+from fedlap.protocol.fleet_messages import SampledClient
+
+# Above the longest hold of a check-in.
+_OFFLINE_MARGIN_SECONDS = 30.0
+_MAX_CONDITION_LENGTH = 200
+
+
+class CensusEntry(NamedTuple):
+    reason_code: str
+    detail: str
+    attributes: Mapping[str, str]
+    weight: int
+    """The clients for which the entry stands."""
+    is_estimate: bool
+
+
+def classify_known_clients(
+    job_id: str, fleet: FleetSample, runner: JobRunner | None
+) -> dict[str, CensusEntry]:
+    """Return by id the clients that have a failure, or take part in the job."""
+    entries = {
+        key: CensusEntry(code, client.message, client.attributes, 1 << sample.bit_count, sample.bit_count > 0)
+        for scope in (job_id, ALL_JOBS)
+        for code, sample in fleet.failures.get(scope, {}).items()
+        for key, client in sample.values.items()
+    }
+    if runner is not None:
+        is_estimate = runner.outcomes.is_estimate
+        for client, code in runner.outcomes.classify_clients(runner.member_ids):
+            if code == COUNTED or (runner.is_running and client.client_id not in entries):
+                entries[client.client_id] = CensusEntry(code, "", client.report.attributes, 1, is_estimate)
+    return entries
+
+
+def classify_fleet(
+    job: JobRecord,
+    fleet: FleetSample,
+    runner: JobRunner | None,
+    find_job_id: Callable[[str], str | None],
+    now: float,
+) -> list[CensusEntry]:
+    """`find_job_id` returns the job that a client serves."""
+    eligibility = job.spec.eligibility
+    condition_texts = {name: describe_condition(name, item) for name, item in eligibility.items()}
+    min_task_seconds = ((runner.scheduler.invitations.min_task_end if runner else None) or now) - now
+
+    def classify_client(client: SampledClient) -> tuple[str, str]:
+        retry_seconds = client.retry_seconds
+        if retry_seconds is None or now > client.seen_at + retry_seconds + _OFFLINE_MARGIN_SECONDS:
+            return "offline", ""
+        for name, condition in eligibility.items():
+            if name not in client.attributes or not meets_condition(client.attributes[name], condition):
+                return "ineligible", condition_texts[name][:_MAX_CONDITION_LENGTH]
+        if (job_id := find_job_id(client.client_id)) and job_id != job.job_id:
+            return "other_job", job_id
+        if job.phase != "running":
+            return "job_not_running", ""
+        is_too_short = client.task_end_seconds is not None and client.task_end_seconds < min_task_seconds
+        return "task_too_short" if is_too_short else "not_invited", ""
+
+    entries, weight = classify_known_clients(job.job_id, fleet, runner), fleet.present.weight
+    return [
+        *entries.values(),
+        *(
+            CensusEntry(*classify_client(client), client.attributes, weight, weight > 1)
+            for client_id, client in fleet.present.values.items()
+            if client_id not in entries
+        ),
+    ]

@@ -1,0 +1,93 @@
+"""The funnel and the status lines of fleets that are too large or too odd for a simulated cluster."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.cli.display import format_status
+from fedlap.coordinator.funnel.census import classify_known_clients
+from fedlap.coordinator.funnel.summary import summarise_failures
+from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn, JobRefusal
+from fedlap.protocol.operator_messages import JobStatus, RefusalSummary
+from fedlap.protocol.statistics import JobQuality
+from tests.coordinator.jobs import create_job, create_summary
+
+
+def record_reports(fleet, reports):
+    for report in reports:
+        fleet.record_report(report, "job", 0, 0.0)
+
+
+def summarise_refusals(fleet):
+    entries = classify_known_clients("job", fleet, None).values()
+    return summarise_failures(entries, fleet.present.estimate_count())[0]
+
+
+def test_the_status_shows_refusals_as_plain_text_and_explains_unreleased_stripes():
+    descriptor = create_job()[0]
+    fleet = FleetSample()
+    messages = {"a": "no \x1b[2Jmodel", "b": "no \x1b[2Jmodel", "c": "other", "d": "recovered"}
+    for client_id, message in messages.items():
+        check_in = CheckIn("job", is_available=False, refusal=JobRefusal("load_error", message))
+        record_reports(fleet, [ClientReport(client_id, check_in)])
+    record_reports(fleet, [ClientReport("d", CheckIn("job"))])
+    status = JobStatus(
+        job_id="job",
+        spec=descriptor.spec,
+        phase="running",
+        reason_code="",
+        reason="",
+        submitted_unix_seconds=0.0,
+        descriptor_digest="",
+        latest_version=0,
+        client_refusals=summarise_refusals(fleet),
+        history=(create_summary(1, released_share=0.25),),
+    )
+    assert "1 client cannot load the model: other" in format_status(status)
+    assert "2 clients cannot load the model: no \\x1b[2Jmodel" in format_status(status)
+    assert "release only 25% of the trained values" in format_status(status)
+    assert format_status(status).endswith(" 25%  -")
+    assert "privacy noise" not in format_status(status)
+    assert "Evaluation: no check" in format_status(replace(status, quality=JobQuality(limitation="no check")))
+
+
+def test_the_status_counts_clients_while_they_have_no_examples():
+    descriptor = create_job()[0]
+    fleet = FleetSample()
+    check_in = CheckIn("job", is_available=False, has_examples=False)
+    record_reports(fleet, [ClientReport(client_id, check_in) for client_id in "abc"])
+    record_reports(fleet, [ClientReport("c", CheckIn("job", is_available=False))])
+    status = JobStatus(
+        job_id="job",
+        spec=descriptor.spec,
+        phase="running",
+        reason_code="",
+        reason="",
+        submitted_unix_seconds=0.0,
+        descriptor_digest="",
+        latest_version=0,
+        client_refusals=summarise_refusals(fleet),
+    )
+    assert "2 clients have no usable training examples" in format_status(status)
+
+
+def test_every_refusing_client_is_counted_and_hides_no_other_reason():
+    fleet = FleetSample()
+    refusals = [JobRefusal("policy", "epsilon")] * 11_000 + [JobRefusal("load_error", "no model")]
+    check_ins = [CheckIn("job", is_available=False, refusal=refusal) for refusal in refusals]
+    record_reports(fleet, [ClientReport(str(index), item) for index, item in enumerate(check_ins)])
+    assert summarise_refusals(fleet) == (
+        RefusalSummary("policy", pytest.approx(11_000, rel=0.1), "epsilon", is_estimate=True),
+        RefusalSummary("load_error", 1, "no model"),
+    )
+
+
+def test_many_distinct_messages_give_a_bounded_summary_that_counts_every_client():
+    fleet = FleetSample()
+    for name in map(str, range(100)):
+        check_in = CheckIn("job", is_available=False, refusal=JobRefusal("load_error", name))
+        record_reports(fleet, [ClientReport(name, check_in)])
+    first, *others = summarise_refusals(fleet)
+    assert first == RefusalSummary("load_error", 95, "other causes")
+    assert [summary.client_count for summary in others] == [1] * 5
