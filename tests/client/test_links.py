@@ -22,7 +22,12 @@ MBIT = 125_000
 
 
 def transfer_body(
-    tuner: ConnectionTuner, size_bytes: int, link_rate: float, connection_rate: float, grant: int = 8
+    tuner: ConnectionTuner,
+    size_bytes: int,
+    link_rate: float,
+    connection_rate: float,
+    grant: int = 8,
+    latency_seconds: float = 0.0,
 ) -> int:
     """Feed the tuner parts whose rates vary by 20%. Return the number of requests."""
     generator, request_count = random.Random(0), 0
@@ -30,11 +35,14 @@ def transfer_body(
     while size_bytes > 0:
         is_split = tuner.should_split(size_bytes)
         count, part_bytes = (
-            (min(tuner.connection_count, tuner.granted_count), PART_BYTES) if is_split else (1, size_bytes)
+            (min(tuner.connection_count, tuner.granted_count), tuner.part_bytes)
+            if is_split
+            else (1, size_bytes)
         )
         rate = min(link_rate / count, connection_rate) * generator.uniform(0.8, 1.2)
         tuner.apply_grant({CONNECTION_LIMIT_HEADER: str(grant)})
-        tuner.record_part(part_bytes, part_bytes / rate, count)
+        # While one connection waits for its reply, the others use the link.
+        tuner.record_part(part_bytes, part_bytes / rate + latency_seconds * (count == 1), count)
         size_bytes, request_count = size_bytes - part_bytes, request_count + 1
     return request_count
 
@@ -55,6 +63,16 @@ def test_clean_link_is_probed_once_and_again_when_it_turns_lossy() -> None:
     for _ in range(2):
         transfer_body(tuner, 50_000_000, 10 * MBIT, 1 * MBIT)
     assert tuner.proven_count == 8
+
+
+@pytest.mark.parametrize(("mbit_s", "latency_seconds"), [(10, 0.2), (40, 0.06)])
+def test_latency_of_each_request_is_not_taken_for_loss(mbit_s, latency_seconds) -> None:
+    tuner = ConnectionTuner()
+    request_counts = [
+        transfer_body(tuner, 100_000_000, mbit_s * MBIT, 100 * MBIT, latency_seconds=latency_seconds)
+        for _ in range(2)
+    ]
+    assert request_counts[0] < 40 and request_counts[1] == 1
 
 
 def test_busy_server_gets_two_requests_on_one_connection_until_it_grants_more() -> None:

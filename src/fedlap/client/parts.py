@@ -34,7 +34,7 @@ async def transfer_parts(
                 if len(running) >= limit or start - oldest_start > _MAX_WINDOW_BYTES:
                     break
                 # Smaller parts at the end keep all connections busy.
-                part_bytes = min(max(remaining_bytes // limit, _MIN_PART_BYTES), PART_BYTES)
+                part_bytes = min(max(remaining_bytes // limit, _MIN_PART_BYTES), tuner.part_bytes)
                 part_stop = min(start + part_bytes, stop) if is_split else stop
                 queue[-1:] = [(part_stop, stop)] if part_stop < stop else []
                 running[asyncio.create_task(transfer_part(start, part_stop))] = (start, part_stop, now)

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from fedlap.protocol.device_messages import CONNECTION_LIMIT_HEADER, MAX_TRANSFER_CONNECTIONS
 
 PART_BYTES = 512 * 1024
+_MAX_PART_BYTES = 4 * PART_BYTES
 _MIN_PROBED_BYTES = 8 * PART_BYTES
 _MIN_PROBED_SECONDS = 4.0
 _TRANSFERS_PER_PROBE = 8
@@ -28,6 +29,8 @@ class ConnectionTuner:
         self.connection_count = 1
         """What the link needs. A transfer uses at most granted_count."""
         self.granted_count = MAX_TRANSFER_CONNECTIONS
+        self.part_bytes = PART_BYTES
+        """It grows towards one sample's duration: in short parts, the wait for each reply looks like loss."""
         self._transfer_count = 0
         """Since the last probe."""
         self._single_rate: float | None = None
@@ -75,6 +78,9 @@ class ConnectionTuner:
         if not is_sample or size_bytes < PART_BYTES or duration_seconds <= 0:
             return
         is_slow_start, self._part_rate = self._part_rate is None, size_bytes / duration_seconds
+        self.part_bytes = min(
+            max(int(_SAMPLE_SECONDS * self._part_rate), PART_BYTES), 2 * size_bytes, _MAX_PART_BYTES
+        )
         if is_slow_start:
             return
         self._sampled_bytes += size_bytes
@@ -96,6 +102,7 @@ class ConnectionTuner:
             )
             if not self._is_single_enough:
                 self.connection_count, self._single_rate = MAX_TRANSFER_CONNECTIONS, rate
+                self.part_bytes = PART_BYTES
 
 
 class RateMonitor:
