@@ -5,26 +5,37 @@ and journal/masked-roofline.md.
 """
 
 import asyncio
+import collections
 import contextlib
+import errno
 import functools
 import os
 import re
 import socket
+import ssl
 import sys
+import threading
 import types
 
-from fedlap.aggregation.masking import range_check
 from fedlap.aggregator import server as aggregator_server
 from fedlap.aggregator.upload import accumulator, rounds, spool
 from fedlap.aggregator.upload import service as uploads
+from fedlap.runtime import server as node_server
 from fedlap.transport import access, file_response, server
 from fedlap.transport.tls import listener, transfers, workers
 
 BATCH_BYTES = 2**18
 
 
+class SealFlag(threading.local):
+    value = False
+
+
+IS_SEALING = SealFlag()
+
+
 @contextlib.asynccontextmanager
-async def listen_with_asyncio(create_protocol, host, port, context, thread_count):
+async def listen_with_asyncio(create_protocol, host, port, context, *_):
     with contextlib.closing(
         await asyncio.get_running_loop().create_server(create_protocol, host, port, ssl=context, backlog=4096)
     ):
@@ -53,8 +64,15 @@ async def send_with_aiohttp(request, descriptor, start, stop):
         await asyncio.sleep(0)
 
 
+def create_standard_context(certificate_path, key_path):
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(certificate_path, key_path)
+    return context
+
+
 def use_aiohttp(has_low_water_mark):
     server.listen_tls = listen_with_asyncio
+    node_server.create_server_context = create_standard_context
     access.get_connection = lambda request: types.SimpleNamespace(mark_authenticated=lambda subject: None)
     uploads.receive_body = functools.partial(receive_with_aiohttp, has_low_water_mark=has_low_water_mark)
     file_response._send_range = send_with_aiohttp
@@ -72,17 +90,49 @@ def use_small_buffers():
     workers.BUFFER_SIZE_BYTES = transfers._MAX_LOW_WATER_BYTES = 2**19
 
 
-def hash_with_blake3():
-    """Pay for BLAKE3 instead of SHA-256. The clients still name SHA-256 digests, so the result is unused."""
-    import blake3
+def reuse_files():
+    """Keep a round's files for the next one, and overwrite them with zeros instead of deleting them."""
+    create_file, free_files, zeros = spool.Spool.create_file, collections.defaultdict(list), bytes(2**20)
 
-    initialise_upload = spool.SpooledUpload.__init__
+    def take_file(owner, size_bytes):
+        return free_files[size_bytes].pop() if free_files[size_bytes] else create_file(owner, size_bytes)
 
-    def initialise_unchecked(upload, *arguments):
-        initialise_upload(upload, *arguments)
-        upload._hash = types.SimpleNamespace(update=blake3.blake3().update, hexdigest=lambda: upload.digest)
+    def clear_file(owner, file, size_bytes):
+        for offset in range(0, size_bytes, len(zeros)):
+            os.pwrite(file.fileno(), memoryview(zeros)[: size_bytes - offset], offset)
+        free_files[size_bytes].append(file)
 
-    spool.SpooledUpload.__init__ = initialise_unchecked
+    spool.Spool.create_file, spool.Spool.delete_file = take_file, clear_file
+
+
+def spool_in_memory():
+    spool.tempfile = types.SimpleNamespace(
+        TemporaryFile=lambda **_: os.fdopen(os.memfd_create("spool"), "r+b", 0)
+    )
+
+
+def omit_spool():
+    """Write only what arrives out of order. Sums that hold an unselected upload are lost with all others."""
+    store_new_bytes, read_slice = spool.SpooledUpload._store_new_bytes, spool.SpooledUpload.__getitem__
+
+    def store_held_bytes(upload, descriptor, offset, data):
+        if upload.held_ranges or offset > upload.received_bytes:
+            store_new_bytes(upload, descriptor, offset, data)
+        else:
+            upload._extend_prefix(data)
+
+    def read_header(upload, extent):
+        if extent.stop <= len(upload.header):
+            return read_slice(upload, extent)
+        upload.error = spool.MergedUploadError(errno.ENOENT, "the sums that held it had to be built again")
+        raise spool.MergedUploadError(*upload.error.args)
+
+    spool.SpooledUpload._store_new_bytes, spool.SpooledUpload.__getitem__ = store_held_bytes, read_header
+    accumulator._ARRIVAL_LOCK_TIMEOUT_SECONDS = 1.0
+    # A declined piece could not be folded later. So the flag that stops arrivals is the seal's own.
+    accumulator.Segment._is_selected = property(
+        lambda _: IS_SEALING.value, lambda _, value: setattr(IS_SEALING, "value", value)
+    )
 
 
 VARIANTS = {
@@ -93,7 +143,6 @@ VARIANTS = {
     "small-send-buffer": lambda: setattr(transfers, "_has_tcp_memory", lambda: False),
     "frequent-folds": lambda: setattr(rounds, "_FOLD_INTERVAL_SECONDS_PER_SUM", 0),
     "small-segments": lambda: setattr(accumulator, "_MAX_SEGMENT_COUNT", 32),
-    "no-sample-window": lambda: setattr(range_check, "_WINDOW_SAMPLES", 0),
     "small-buffers": use_small_buffers,
     **{
         f"transfer-threads-{count}": functools.partial(setattr, listener, "_MAX_WORKER_COUNT", count)
@@ -106,10 +155,12 @@ VARIANTS = {
     "aiohttp": lambda: use_aiohttp(False),
     "aiohttp-low-water-mark": lambda: use_aiohttp(True),
     "no-low-water-mark": lambda: setattr(transfers.Reception, "_set_low_water_mark", lambda *_: None),
-    "no-record-lock": lambda: setattr(transfers, "_record_lock", contextlib.nullcontext()),
     "fold-on-arrival": lambda: fold_complete_uploads(1),
     "fold-complete-batches": lambda: fold_complete_uploads(32),
-    "blake3": hash_with_blake3,
+    "fold-from-file": lambda: setattr(rounds, "MAX_INLINE_BYTES", sys.maxsize),
+    "reused-files": reuse_files,
+    "memory-spool": spool_in_memory,
+    "no-spool": omit_spool,
 }
 
 if node := re.search(r"nodes/aggregator-(\d+)", " ".join(sys.orig_argv)):
