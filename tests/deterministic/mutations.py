@@ -46,13 +46,14 @@ MUTATIONS = {
     "second_release": Mutation(
         KeyHolderLeader,
         "release_round",
-        "if number > job.released_round:",
-        "self.store._released_rounds.clear()\n        if job := replace(job, released_round=number - 1):",
+        "if is_new := number > job.released_round:",
+        "self.store._released_rounds.clear()\n"
+        "        if is_new := bool(job := replace(job, released_round=number - 1)):",
     ),
     "release_is_not_durable": Mutation(
         KeyHolderStore,
         "record_release",
-        "await self.write_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))",
+        "await self._stage_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))",
         "self.state = self.state.put_job(job)",
     ),
     "stripe_below_the_minimum": Mutation(masked, "count_released_stripes", "[min_sum_size - 1]", "[0]"),

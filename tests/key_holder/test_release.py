@@ -21,6 +21,7 @@ from fedlap.protocol.key_holder_messages import CheckRequest, UploadHint
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.security.authority import create_authority
 from tests.key_holder.service import run_key_holders
+from tests.support.cluster import wait_until
 from tests.support.masking import UPDATE_RMS, create_range_query
 
 
@@ -312,3 +313,40 @@ async def test_job_that_a_retired_identity_key_certified_is_refused(holders, mon
 async def test_release_that_skips_a_round_is_refused(holders):
     with pytest.raises(ConflictError, match="next round to release is 1"):
         await holders.release_round(await holders.accept_updates(4, 2), 2)
+
+
+async def test_one_write_records_the_verdicts_of_all_rounds_and_delays_no_sum_of_masks(holders, monkeypatch):
+    await holders.release_round(await holders.accept_updates(4))
+    write, payloads, is_write_allowed = holders.record.write, [], asyncio.Event()
+
+    async def hold_write(payload, *blobs):
+        payloads.append(payload)
+        await is_write_allowed.wait()
+        await write(payload, *blobs)
+
+    monkeypatch.setattr(holders.record, "write", hold_write)
+    checks = [asyncio.create_task(holders.accept_updates(1, 2))]
+    await wait_until(lambda: payloads)
+    checks += [asyncio.create_task(holders.accept_updates(4, round_number)) for round_number in (2, 3)]
+    await wait_until(lambda: len(holders.leader._pending_checks) == 2)
+    await asyncio.wait_for(holders.read_mask_sum(), 10)
+    assert not any(check.done() for check in checks)
+    is_write_allowed.set()
+    await asyncio.gather(*checks)
+    assert len(payloads) == 2
+
+
+async def test_no_sum_of_masks_is_served_while_its_release_is_written(holders, monkeypatch):
+    updates, is_writing = await holders.accept_updates(4), asyncio.Event()
+
+    async def fail_write(*arguments):
+        is_writing.set()
+        await asyncio.sleep(0.05)
+        raise UnavailableError("no majority")
+
+    monkeypatch.setattr(holders.record, "write", fail_write)
+    release = asyncio.create_task(holders.release_round(updates))
+    await is_writing.wait()
+    for request in (holders.read_mask_sum(), release, holders.release_round(updates)):
+        with pytest.raises(UnavailableError):
+            await request

@@ -18,6 +18,7 @@ from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.codec.ring import Words
+from fedlap.failpoints import reach_step
 from fedlap.key_holder.charge_runs import Charges, parse_charges
 from fedlap.key_holder.cost_ledger import PIN_SECONDS, EntryBatch
 from fedlap.key_holder.envelopes import EnvelopeChecker
@@ -47,9 +48,9 @@ from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.tokens import TokenVerifier
 
-# The record lists every batch of a round, so the pause between batches grows with their number.
-_PAUSE_SECONDS_PER_BATCH = 0.001
-_MAX_PAUSE_SECONDS = 0.25
+# The record lists every batch of a round, so the interval of the writes grows with their number.
+_INTERVAL_SECONDS_PER_BATCH = 0.001
+_MAX_INTERVAL_SECONDS = 0.25
 _ENVELOPES_PER_SLICE = 16
 # A successor opens every pending envelope again, so followers wait longer for the leader of a large cohort.
 _TIMEOUT_SECONDS_PER_CLIENT = 1e-3
@@ -67,8 +68,8 @@ logger = logging.getLogger(__name__)
 class _PendingCheck:
     reference: api.RoundReference
     envelopes: list[CheckedEnvelope | None]
-    results: list[api.CheckResult] | None = None
-    error: NotFoundError | None = None
+    outcome: list[api.CheckResult] | NotFoundError | None = None
+    is_durable: bool = False
 
 
 class KeyHolderLeader:
@@ -118,23 +119,23 @@ class KeyHolderLeader:
             self._changed.notify()
 
     async def _record_continuously(self) -> None:
+        """One write records the pending verdicts of all rounds and jobs."""
         while True:
             await self._changed.wait_until(lambda: self._pending_checks)
-            references = dict.fromkeys(check.reference for check in self._pending_checks)
-            batch_count = max([await self._record_pending_checks(reference) for reference in references])
-            await asyncio.sleep(min(_PAUSE_SECONDS_PER_BATCH * batch_count, _MAX_PAUSE_SECONDS))
+            start_time = time.monotonic()
+            async with self._lock:
+                checks, self._pending_checks = self._pending_checks, []
+                for reference in dict.fromkeys(check.reference for check in checks):
+                    await self._stage_checks(reference, [x for x in checks if x.reference == reference])
+            await self.store.flush_state()
+            for check in checks:
+                check.is_durable = True
+            self._changed.notify()
+            batch_count = max(self._count_batches(check.reference) for check in checks)
+            interval_seconds = min(_INTERVAL_SECONDS_PER_BATCH * batch_count, _MAX_INTERVAL_SECONDS)
+            await asyncio.sleep(start_time + interval_seconds - time.monotonic())
 
-    async def _record_pending_checks(self, reference: api.RoundReference) -> int:
-        """Return the number of the round's batches."""
-        checks = [check for check in self._pending_checks if check.reference == reference]
-        self._pending_checks = [check for check in self._pending_checks if check.reference != reference]
-        async with self._lock:
-            try:
-                await self._record_checks(reference, checks)
-            except NotFoundError as error:  # A lost blob must not stop the other jobs.
-                for check in checks:
-                    check.error = error
-        self._changed.notify()
+    def _count_batches(self, reference: api.RoundReference) -> int:
         job = self.store.state.find_job(reference.descriptor_digest)
         return len(job.rounds[reference.round].batches) if job and reference.round in job.rounds else 0
 
@@ -156,7 +157,7 @@ class KeyHolderLeader:
         return replace(self._policy, enrolled_count=count + self.store.state.issuer_counts.active_count)
 
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
-        await self._leadership.confirm()
+        await self.store.confirm_state()
         revoked_subjects = self._revocations.iterate_subjects()
         costs = await self.store.budgets.summarise_costs(
             self.store.state, request.account, revoked_subjects, request.client_ids, request.periods
@@ -167,7 +168,7 @@ class KeyHolderLeader:
         return replace(costs, new_count=max(count - earlier_count, 0))
 
     async def check_coverage(self, request: ledger_api.CoverageRequest) -> ledger_api.Coverage:
-        await self._leadership.confirm()
+        await self.store.confirm_state()
         return await self.store.budgets.check_coverage(request)
 
     async def record_enrolled_count(self, request: api.EnrolledCount) -> None:
@@ -223,7 +224,7 @@ class KeyHolderLeader:
         async with self._lock:
             jobs = {(job.job_id, job.envelope_key): job for job in self.store.state.jobs.values()}
             if (job := jobs.get((descriptor.job_id, descriptor.get_masking().envelope_key))) is None:
-                await self._leadership.confirm()
+                await self.store.confirm_state()
                 raise NotFoundError("the key holders do not have the job's key")
             if job.descriptor_digest not in (None, compute_digest(request.descriptor)):
                 raise ConflictError(f"another descriptor already has this key of job {job.job_id}")
@@ -266,7 +267,7 @@ class KeyHolderLeader:
         descriptor = await self._cache.load_descriptor(job)
         last_round = min(job.released_round + descriptor.open_round_count + 1, descriptor.spec.rounds)
         if not 1 <= request.round.round <= last_round:
-            await self._leadership.confirm()
+            await self.store.confirm_state()
             raise ConflictError(f"round {request.round.round} is not open")
         self._leadership.timeout_seconds = min(
             _TIMEOUT_SECONDS_PER_CLIENT * self._cache.count_clients_per_round(), _MAX_TIMEOUT_SECONDS
@@ -280,17 +281,19 @@ class KeyHolderLeader:
         check = _PendingCheck(request.round, envelopes)
         self._pending_checks.append(check)
         self._changed.notify()
-        await self._changed.wait_until(lambda: check.results or check.error or self._has_ended)
-        if check.results is None:
-            raise check.error or UnavailableError("the key holders' leader has changed")
-        return api.CheckReply(tuple(check.results))
+        await self._changed.wait_until(lambda: check.is_durable or self._has_ended)
+        if not check.is_durable or check.outcome is None:
+            raise UnavailableError("the key holders' leader has changed")
+        if isinstance(check.outcome, NotFoundError):
+            raise check.outcome
+        return api.CheckReply(tuple(check.outcome))
 
     async def get_recorded_release(self, reference: api.RoundReference) -> api.RecordedRelease:
         async with self._lock:
             job = await self._get_job(reference)
             if reference.round > job.released_round:
                 await self._enforce_policy(job)
-                await self._leadership.confirm()
+                await self.store.confirm_state()
                 await self.store.load_rounds(job)
                 return api.RecordedRelease(None, job.released_round)
             released = await self.store.load_released_round(job, reference.round)
@@ -300,21 +303,23 @@ class KeyHolderLeader:
         number = request.round.round
         async with self._lock:
             job = await self._get_job(request.round)
-            if number > job.released_round:
+            if is_new := number > job.released_round:
                 await self._enforce_policy(job)
                 try:
                     job = await self.store.record_release(job, request)
                 except ConflictError:
                     # A refusal makes the caller discard its sums, and a successor may have released them.
-                    await self._leadership.confirm()
+                    await self.store.confirm_state()
                     raise
-            return (await self.store.load_released_round(job, number)).release
+        released = await self.store.load_released_round(job, number)
+        if is_new:
+            await reach_step("key_holder.release_recorded", number, job.job_id)
+        return released.release
 
     async def read_mask_sum(self, request: api.MaskSumRequest) -> Words:
         number, digest = request.round.round, request.round.descriptor_digest
-        async with self._lock:
-            job = await self._get_job(request.round)
-            released = await self.store.load_released_round(job, number)
+        job = await self._get_job(request.round)
+        released = await self.store.load_released_round(job, number)
         descriptor = await self._cache.load_descriptor(job)
         sum_count = MaskedScheme(descriptor, digest).count_sums(descriptor.count_parameters(number))
         if not request.start < request.stop <= min(sum_count, request.start + api.MAX_MASK_SUM_COUNT):
@@ -367,19 +372,23 @@ class KeyHolderLeader:
     async def _get_job(self, reference: api.RoundReference) -> JobKeyRecord:
         if (job := self.store.state.find_job(reference.descriptor_digest)) is None:
             # A successor may know the job.
-            await self._leadership.confirm()
+            await self.store.confirm_state()
             raise NotFoundError(
                 "the key holders have no key for this job: it has ended, or they lost their data"
             )
         return job
 
-    async def _record_checks(self, reference: api.RoundReference, checks: list[_PendingCheck]) -> None:
+    async def _stage_checks(self, reference: api.RoundReference, checks: list[_PendingCheck]) -> None:
         envelopes = [envelope for check in checks for envelope in check.envelopes]
         job = self.store.state.find_job(reference.descriptor_digest)
-        if job is None or reference.round <= job.released_round:
-            # No further update can enter a sum, so none needs a verdict, and none gets a true one.
-            results = iter([api.CheckResult("accepted", secrets.token_hex(16)) for _ in envelopes])
-        else:
-            results = iter(await self.store.record_envelopes(job, reference.round, envelopes))
-        for check in checks:
-            check.results = list(islice(results, len(check.envelopes)))
+        try:
+            if job is None or reference.round <= job.released_round:
+                # No further update can enter a sum, so none needs a verdict, and none gets a true one.
+                results = iter([api.CheckResult("accepted", secrets.token_hex(16)) for _ in envelopes])
+            else:
+                results = iter(await self.store.record_envelopes(job, reference.round, envelopes))
+            for check in checks:
+                check.outcome = list(islice(results, len(check.envelopes)))
+        except NotFoundError as error:  # A lost blob must not stop the other jobs.
+            for check in checks:
+                check.outcome = error

@@ -1,4 +1,8 @@
-"""The leader's access to the replicated state, and to the blobs that it names. Calls must not overlap."""
+"""The leader's access to the replicated state, and to the blobs that it names.
+
+Changes are staged one at a time, and one replicated write flushes all that were staged during the previous
+one. So calls that change the state must not overlap, and a reply that depends on it must follow a flush.
+"""
 
 import secrets
 from collections.abc import Collection, Mapping, Sequence
@@ -26,6 +30,7 @@ from fedlap.protocol.log import Log
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
+from fedlap.runtime.signals import ChangeSignal
 
 
 @dataclass(frozen=True)
@@ -47,8 +52,11 @@ class KeyHolderStore:
         revocations: Revocations,
         policy: PrivacyPolicy,
     ) -> None:
-        self.state = decode_state(leadership.payload)
-        """Only ever what is durable on a majority."""
+        self.state = self.durable_state = decode_state(leadership.payload)
+        """`state` includes the staged changes. `durable_state` is on a majority."""
+        self._staged_count = self._durable_count = 0
+        self._is_flushing = False
+        self._flush_ended = ChangeSignal()
         self.loaded_enrolled_count = 0
         """From the last read of node.toml, on which a release must not depend."""
         self._leadership = leadership
@@ -81,14 +89,38 @@ class KeyHolderStore:
     async def write_state(self, state: KeyHolderState) -> None:
         """A write that fails or is cancelled ends the term."""
         if state == self.state:
-            return await self._leadership.confirm()
-        await self._leadership.write(encode_message(state), state.list_blobs(), state.list_indexes())
+            return await self.confirm_state()
+        await self._stage_state(state)
+        await self.flush_state()
+
+    async def flush_state(self) -> None:
+        """Return once the changes that are staged so far are durable."""
+        required_count = self._staged_count
+        while self._durable_count < required_count:
+            if self._is_flushing:
+                await self._flush_ended.wait_for_change()
+                continue
+            self._is_flushing, state, count = True, self.state, self._staged_count
+            try:
+                await self._leadership.write(encode_message(state), state.list_blobs(), state.list_indexes())
+                self.durable_state, self._durable_count = state, count
+            finally:
+                self._is_flushing = False
+                self._flush_ended.notify()
+
+    async def confirm_state(self) -> None:
+        """Flush, and raise LeadershipLostError if a successor may have changed the state."""
+        await self.flush_state()
+        await self._leadership.confirm()
+
+    async def _stage_state(self, state: KeyHolderState) -> None:
         try:
             await self.cost_ledger.load_root(state.cost_ledger)
         except BaseException:
             await self._leadership.resign()
             raise
         self.state, tag_keys = state, state.list_tag_keys()
+        self._staged_count += 1
         self._ledgers = {key: item for key, item in self._ledgers.items() if key in tag_keys}
         self._released_rounds = {key: item for key, item in self._released_rounds.items() if key in tag_keys}
         self.budgets.discard_closed_rounds(state)
@@ -135,16 +167,16 @@ class KeyHolderStore:
         await self.write_state(replace(self.state, cost_ledger=root))
 
     async def open_round(self, job: JobKeyRecord, round_number: int) -> JobKeyRecord:
-        """Return `job` with a durable record of the round."""
+        """Return `job` with a record of the round, which may only be staged."""
         if round_number not in job.rounds:
             job = job.replace_round(round_number, RoundRecord(tag_key=secrets.token_bytes(32)))
-            await self.write_state(self.state.put_job(job))
+            await self._stage_state(self.state.put_job(job))
         return job
 
     async def record_envelopes(
         self, job: JobKeyRecord, round_number: int, envelopes: Sequence[CheckedEnvelope | None]
     ) -> list[api.CheckResult]:
-        """Return the verdicts once they are durable."""
+        """Stage the verdicts, and return them."""
         job = await self.open_round(job, round_number)
         ledger = await self._load_ledger(job, round_number)
         unpaid = (item for item in envelopes if item and not ledger.is_paid(item))
@@ -158,10 +190,11 @@ class KeyHolderStore:
         ]
         if new_envelopes := list(islice(ledger.envelopes.values(), recorded_count, None)):
             digest = await self._blobs.write_blob(encode_message(new_envelopes))
-            await self.write_state(self.state.put_job(job.add_batch(round_number, digest)))
+            await self._stage_state(self.state.put_job(job.add_batch(round_number, digest)))
         return results
 
     async def record_release(self, job: JobKeyRecord, request: api.ReleaseRequest) -> JobKeyRecord:
+        """Stage the release, and return `job` with it."""
         round_number = request.round.round
         if round_number != job.released_round + 1:
             # The record has lost releases, and with them the clients' costs and the noise to cancel.
@@ -190,15 +223,18 @@ class KeyHolderStore:
             max(self.loaded_enrolled_count, state.enrolled_count) + state.issuer_counts.device_count
         )
         enrolled_count = max(enrolled_count, state.released_enrolled_count or 0)
-        await self.write_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))
+        await self._stage_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))
         self._released_rounds[job.rounds[round_number].tag_key] = released
-        await reach_step("key_holder.release_recorded", round_number, job.job_id)
         return job
 
     async def load_released_round(self, job: JobKeyRecord, round_number: int) -> ReleasedRound:
+        """Return once the release is durable. This call may overlap any other."""
         if (record := job.rounds.get(round_number)) is None or record.release is None:
-            await self._leadership.confirm()
+            await self.confirm_state()
             raise ConflictError(f"the latest released round is {job.released_round}, not {round_number}")
+        durable_job = self.durable_state.find_job(job.descriptor_digest or "")
+        if durable_job is None or durable_job.released_round < round_number:
+            await self.flush_state()
         if record.tag_key not in self._released_rounds:
             release = decode_message(await self._blobs.read_blob(record.release), api.Release)
             self._released_rounds[record.tag_key] = await self._describe_release(job, round_number, release)
