@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
+import time
 
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import SpooledUpload
@@ -17,20 +19,34 @@ _TIMEOUT_SECONDS = 1.0
 _HINT_INTERVAL_SECONDS = 0.25
 # The key holders answer one such request of each of a dozen aggregators within the timeout.
 _ENVELOPES_PER_REQUEST = 128
+# A distant verdict takes two round trips and more, for which the next batch must not wait.
+_MAX_REQUESTS_IN_FLIGHT = 4
+_BATCH_SECONDS = 0.05
+"""The least time between two requests in flight, unless the second one is full."""
 
 logger = logging.getLogger(__name__)
 
 
 async def check_continuously(open_round: OpenRound, key_holders: KeyHolderClient) -> None:
-    await run_all(_send_queries(open_round, key_holders), _send_hints(open_round, key_holders))
+    sent_times: dict[SpooledUpload, float] = {}
+    senders = (_send_queries(open_round, key_holders, sent_times) for _ in range(_MAX_REQUESTS_IN_FLIGHT))
+    await run_all(*senders, _send_hints(open_round, key_holders))
 
 
-async def _send_queries(open_round: OpenRound, key_holders: KeyHolderClient) -> None:
-    """One request is in flight. The uploads that complete meanwhile form the next batch."""
+async def _send_queries(
+    open_round: OpenRound, key_holders: KeyHolderClient, sent_times: dict[SpooledUpload, float]
+) -> None:
+    """Keep one request in flight. `sent_times` has the uploads in the requests of all senders."""
     backoff = Backoff()
     while True:
-        await open_round.changed.wait_until(lambda: open_round.unchecked)
-        uploads = list(itertools.islice(open_round.unchecked, _ENVELOPES_PER_REQUEST))
+        await open_round.changed.wait_until(lambda: open_round.unchecked.keys() - sent_times.keys())
+        unsent = (upload for upload in open_round.unchecked if upload not in sent_times)
+        uploads, now = list(itertools.islice(unsent, _ENVELOPES_PER_REQUEST)), time.monotonic()
+        wait_seconds = max(sent_times.values(), default=-math.inf) + _BATCH_SECONDS - now
+        if wait_seconds > 0 and len(uploads) < _ENVELOPES_PER_REQUEST:
+            await asyncio.sleep(wait_seconds)
+            continue
+        sent_times.update(dict.fromkeys(uploads, now))
         queries = tuple(upload.sampler.create_query(upload.digest) for upload in uploads if upload.sampler)
         try:
             reply = await key_holders.check_updates(
@@ -41,10 +57,12 @@ async def _send_queries(open_round: OpenRound, key_holders: KeyHolderClient) -> 
             is_refusal = isinstance(error, InvalidInputError | NotFoundError)
             open_round.is_job_refused = is_refusal and key_holders.is_configured
             await backoff.sleep()
-            continue
-        open_round.is_job_refused = False
-        backoff.reset()
-        open_round.record_verdicts(zip(uploads, reply.results, strict=True))
+        else:
+            open_round.is_job_refused = False
+            backoff.reset()
+            open_round.record_verdicts(zip(uploads, reply.results, strict=True))
+        for upload in uploads:
+            del sent_times[upload]
 
 
 async def _send_hints(open_round: OpenRound, key_holders: KeyHolderClient) -> None:
