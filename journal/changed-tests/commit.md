@@ -4,3 +4,6 @@
 |---|---|---|
 | `coordinator/test_submission.py::test_a_model_that_would_fill_the_disk_is_refused_before_it_is_stored` | The accepted submission's reply must say `running`, not `queued` | A job that awaits no other now starts in the record of its submission. Before, a second record started it, so a leader that died between the two left it queued for a moment. That failed `test_failure_case_09` in 2 of 15 runs; that test is unchanged |
 | `coordinator/test_submission.py::test_a_refused_submission_leaves_no_key_and_no_blob` | The job that fills the queue is submitted with `after_job_id` | It had been in the queue only between those two records |
+| `deterministic/mutations.py`: `second_release`, `release_is_not_durable` | They patch the renamed lines | The key holders stage a change, and flush it afterwards |
+| Faults at the step `seal.selected` | No test changed, but the step now precedes the selection's requests, so a fault there hits the selection and the reduce | A masked round sends both together. `seal.range_reduced` still follows an acknowledged selection |
+| `aggregator/test_sum_privacy.py::test_a_site_s_sum_refuses_a_repeated_part_and_names_it` | The copy has a name that sorts last | The tree no longer rotates with the round, and the test needs the real aggregator as the root of its site |

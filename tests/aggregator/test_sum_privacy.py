@@ -80,15 +80,15 @@ async def test_the_leader_gets_no_sum_below_min_updates(leader):
 
 
 async def test_a_site_s_sum_refuses_a_repeated_part_and_names_it(leader):
-    source_urls = {"aggregator-1": leader.urls[0], "aggregator-2": leader.urls[1], "a-copy": leader.urls[1]}
-    sites = {"aggregator-2": "remote", "a-copy": "remote"}
+    source_urls = {"aggregator-1": leader.urls[0], "aggregator-2": leader.urls[1], "the-copy": leader.urls[1]}
+    sites = {"aggregator-2": "remote", "the-copy": "remote"}
     request = api.RangeRequest(leader.seal.label, 0, PARAMETER_COUNT)
-    assert choose_children("aggregator-1", sites, request.rotation) == {"aggregator-2": ("a-copy",)}
+    assert choose_children("aggregator-1", sites, request.rotation) == {"aggregator-2": ("the-copy",)}
     for url, client_ids in ((leader.urls[0], ()), (leader.urls[1], ("client-1",))):
         selection = api.SelectRequest(leader.seal.label, client_ids, source_urls, 2, 120, sites)
         await leader.post_message(url, api.SELECT_PATH, selection, api.SelectReply)
     failure = await leader.post_message(leader.urls[0], api.REDUCE_PATH, request, api.PeerFailure)
-    assert failure.node_id == "a-copy"
+    assert failure.node_id == "the-copy"
 
 
 async def test_the_leader_cannot_repeat_one_part_to_reach_min_updates(leader):

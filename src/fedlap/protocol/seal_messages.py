@@ -81,8 +81,8 @@ class RangeRequest(Message, frozen=True):
 
     @property
     def rotation(self) -> int:
-        """Differs between consecutive ranges and rounds."""
-        return self.label.round + self.start // MAX_RANGE_SUM_COUNT
+        """Differs between consecutive ranges. Each round takes the same paths, whose connections are open."""
+        return self.start // MAX_RANGE_SUM_COUNT
 
 
 class PeerFailure(Message, frozen=True):

@@ -49,6 +49,9 @@ class SealFence:
             raise FencedError(f"{_format_label(label)} already has another selection")
         return self._selection
 
+    def awaits_selection(self, label: SealLabel) -> bool:
+        return self._selection is None and self._label == msgspec.structs.replace(label, selection_digest="")
+
     def get_selection(self, label: SealLabel) -> frozenset[str]:
         if label != self._label or self._selection is None:
             raise FencedError(f"{_format_label(label)} is not the selected seal")

@@ -34,6 +34,7 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.runtime.node import NodeContext
+from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.server import create_response, get_identity, read_message
 
 MIN_UNPADDED_UPDATES = 16
@@ -41,6 +42,8 @@ MIN_UNPADDED_UPDATES = 16
 _MAX_SELECT_SIZE_BYTES = 8 * 2**20
 # Paced uploads complete just before the seal, so it waits this long for their range checks.
 _VERDICT_WAIT_SECONDS = 0.4
+# The caller gives up sooner, unless its link is congested.
+_SELECTION_WAIT_SECONDS = 60.0
 _NESTED_TIMEOUT_SHARE = 3 / 4
 
 
@@ -66,6 +69,7 @@ class SealService:
         self._state = state
         self._metrics = metrics
         self._parts: weakref.WeakKeyDictionary[OpenRound, _Part] = weakref.WeakKeyDictionary()
+        self._selected = ChangeSignal()
         self.routes = [
             web.post(api.FREEZE_PATH, self._handle_freeze),
             web.post(api.SELECT_PATH, self._handle_select),
@@ -110,6 +114,7 @@ class SealService:
             self._parts[open_round] = _Part(
                 message, client_ids, secrets.token_bytes(SEED_SIZE_BYTES) if is_padded else None
             )
+        self._selected.notify()
         return create_response(api.SelectReply(self._parts[open_round].pad_seed))
 
     async def _handle_unfreeze(self, request: web.Request) -> web.Response:
@@ -131,7 +136,7 @@ class SealService:
 
     async def _handle_partial_sum(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RangeRequest)
-        part = self._get_part(message)
+        part = await self._wait_for_part(message)
         caller_id = get_identity(request).subject
         if (caller_url := self._get_peer_urls(part).get(caller_id)) is None:
             raise ForbiddenError(f"{caller_id} holds no other part of this selection")
@@ -146,7 +151,7 @@ class SealService:
 
     async def _handle_reduce(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RangeRequest)
-        part = self._get_part(message)
+        part = await self._wait_for_part(message)
         sites = {node_id: part.request.source_sites.get(node_id, "") for node_id in part.request.source_urls}
         children = choose_children(self._node_id, sites, message.rotation)
         result = await self._add_sums(part, message, children, part.request.timeout_seconds)
@@ -213,7 +218,12 @@ class SealService:
     def _get_peer_urls(self, part: _Part) -> dict[str, str]:
         return {node_id: url for node_id, url in part.request.source_urls.items() if node_id != self._node_id}
 
-    def _get_part(self, message: api.RangeRequest) -> _Part:
+    async def _wait_for_part(self, message: api.RangeRequest) -> _Part:
+        """The leader sends a masked round's selection and its first reduce together."""
+        fence = self._get_session(message.label).fence
+        await self._selected.wait_until(
+            lambda: not fence.awaits_selection(message.label), _SELECTION_WAIT_SECONDS
+        )
         self._get_session(message.label).fence.get_selection(message.label)
         sum_count = self._get_round(message.label).sum_count
         if not message.start < message.stop <= min(sum_count, message.start + api.MAX_RANGE_SUM_COUNT):

@@ -86,6 +86,7 @@ class SealAttempt:
         self._request_timeout = request_timeout
         self._longest_silence_seconds = 0.0
         self._on_slow_request = on_slow_request
+        self._parts: Mapping[str, Sequence[str]] = {}
         self._source_aggregator_ids: list[str] = []
         self._pad_seeds: list[bytes] = []
         self._is_frozen = False
@@ -101,11 +102,14 @@ class SealAttempt:
         labels = dict.fromkeys(self._aggregators, self._label)
         return await self._send_messages(api.FREEZE_PATH, labels, api.FreezeReply)
 
-    async def send_selection(self, selection_digest: str, parts: Mapping[str, Sequence[str]]) -> None:
+    def set_selection(self, selection_digest: str, parts: Mapping[str, Sequence[str]]) -> None:
         """`parts` has the client ids whose updates each aggregator adds."""
-        self._label = replace(self._label, selection_digest=selection_digest)
+        self._label, self._parts = replace(self._label, selection_digest=selection_digest), parts
         self._source_aggregator_ids = [node_id for node_id, part in parts.items() if part]
         self._selection_size = sum(map(len, parts.values()))
+
+    async def send_selection(self) -> None:
+        """A plain round's reduce needs the replies. A masked one's may overlap this call."""
         urls = {node_id: self._aggregators[node_id].address.url for node_id in self._source_aggregator_ids}
         sites = self._get_source_sites()
         timeout_seconds = _PEER_TIMEOUT_SHARE * self._request_timeout_seconds
@@ -113,7 +117,7 @@ class SealAttempt:
             node_id: api.SelectRequest(
                 self._label, tuple(part), urls, self._selection_size, timeout_seconds, sites
             )
-            for node_id, part in parts.items()
+            for node_id, part in self._parts.items()
         }
         replies = await self._send_messages(api.SELECT_PATH, requests, api.SelectReply)
         self._pad_seeds = [reply.pad_seed for reply in replies.values() if reply.pad_seed is not None]

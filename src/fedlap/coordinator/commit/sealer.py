@@ -46,6 +46,7 @@ from fedlap.protocol.manifest import Contribution, ContributorList, ManifestChai
 from fedlap.protocol.seal_messages import FreezeReply, Redirection, SealLabel
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
+from fedlap.runtime.tasks import run_all
 
 logger = logging.getLogger(__name__)
 
@@ -115,6 +116,7 @@ class Sealer:
         if chain.descriptor.masking is not None:
             return await self._seal_masked_round(chain, attempt)
         selection, _ = await self._select_updates(chain, attempt)
+        await attempt.send_selection()
         return PlainMean(chain.descriptor, chain.latest_version + 1, attempt, selection)
 
     async def _seal_masked_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
@@ -143,7 +145,7 @@ class Sealer:
             await attempt.redirect_clients(self._plan_redirections(chain, replies, error.uncounted_ids))
             raise
         contributors = encode_contributors(chain, selection)
-        await attempt.send_selection(compute_digest(contributors), assign_contributions(selection, replies))
+        attempt.set_selection(compute_digest(contributors), assign_contributions(selection, replies))
         await reach_step("seal.selected")
         return selection, contributors
 
@@ -176,11 +178,11 @@ class Sealer:
         selection, contributors = await self._select_updates(chain, attempt)
         parameter_count = chain.descriptor.count_parameters(chain.latest_version + 1)
         sums = np.empty(scheme.count_sums(parameter_count), scheme.sum_dtype)
-        await collect_masked_sums(attempt, sums)
-        await reach_step("release.sums_collected")
-        digests = await asyncio.gather(
-            self._blobs.write_blob(contributors), self._blobs.write_blob(sums.data.cast("B"))
+        *_, contributors_digest = await run_all(
+            attempt.send_selection(), collect_masked_sums(attempt, sums), self._blobs.write_blob(contributors)
         )
+        await reach_step("release.sums_collected")
+        digests = contributors_digest, await self._blobs.write_blob(sums.data.cast("B"))
         await self._store.prefetch_round_blobs(digests)
         await self._record_seal(chain, SealedRound(*digests))
         await reach_step("release.sums_durable")
