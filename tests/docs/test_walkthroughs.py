@@ -38,6 +38,7 @@ def create_variables():
         "min_sum_size": "4",
         "clients_per_round": str(PHONE_COUNT),
         "rounds": "6",
+        "round_seconds": "3",
     }
 
 
@@ -99,5 +100,4 @@ def test_both_walkthroughs_ship_models_that_fit_their_months(tmp_path):
         command = ["fedlap", "eval", *(f"{name}.gguf" for name in models), "--data", "test.jsonl", "--json"]
         output = subprocess.check_output([*command, "--samples", "0"], cwd=tmp_path, env=environment)
         earlier_loss, later_loss = (item["loss"] for item in json.loads(output).values())
-        print(month, earlier_loss, later_loss)
         assert later_loss < earlier_loss

@@ -25,6 +25,8 @@ MARGIN_SECONDS = 0.05
 _ENCODING_MARGIN_FACTOR = 2.5
 # Covers the error of a measurement, which would otherwise make a device idle until the fleet's next round.
 _MAX_EXTENSION_FACTOR = 1.25
+# An evaluation job has one round, so slack costs little, while a late result wastes the job's whole epsilon.
+_MIN_EVALUATION_JOB_SECONDS = 3.0
 _MIN_SUSPENSION_SECONDS = 1.0
 _TIMER_RESOLUTION_SECONDS = 0.001
 
@@ -76,6 +78,8 @@ class Schedule:
         max_step_count = plan.step_count
         if self.spec.round_seconds is not None:
             step_seconds = (self.spec.round_seconds - lead_seconds - self.write_seconds) / plan.step_count
+        elif self.spec.kind == "evaluation":
+            step_seconds = max(step_seconds, _MIN_EVALUATION_JOB_SECONDS / plan.step_count)
         elif self.is_extensible and plan.round > 1:  # The first deadline is loose, and version 1 is awaited.
             max_step_count = round(_MAX_EXTENSION_FACTOR * plan.step_count)
         step_seconds = max(step_seconds, call_seconds / plan.step_count)
