@@ -114,3 +114,10 @@ def test_every_epsilon_gives_an_evaluation_that_clients_can_decode():
     for epsilon in np.linspace(0.1, 8, 400).tolist():
         job = plan_evaluation(privacy_epsilon=epsilon)
         assert decode_message(encode_message(job), JobDescriptor).guarantee == job.guarantee
+
+
+def test_the_improved_share_of_a_few_clients_is_covered_when_all_of_them_improve():
+    job = plan_evaluation(100, privacy_epsilon=100)
+    _, share, results = simulate_evaluations(job, -0.5, 0.3, 400, held_out_share=0.2)
+    covered = [abs(item.improved_share - share) <= item.improved_error for item in results if item]
+    assert len(covered) > 300 and np.mean(covered) >= 0.93

@@ -15,6 +15,8 @@ from fedlap.protocol.statistics import ComparisonResult, RoundStatistics, Statis
 _MIN_COUNT_ERRORS = 3.0
 # A forger makes the higher honest set the median, which is rarely two limits off, and adds one limit.
 _MAX_SHIFT_LIMITS = 3
+# A few clients can all agree by chance, so the share's variance counts two more of each sign (Agresti-Coull).
+_PRIOR_SIGN_COUNT = 4
 
 
 def estimate_comparison(
@@ -43,16 +45,19 @@ def estimate_comparison(
         return None
     factor = compute_interval_factor(math.inf if has_noise else count - 1)
 
-    def estimate_mean(value_sum: float, square_sum: float, deviation: float) -> tuple[float, float]:
+    def estimate_mean(
+        value_sum: float, square_sum: float, deviation: float, prior_count: int = 0
+    ) -> tuple[float, float]:
         mean = _clamp_to_unit(value_sum / count)
-        variance = max(min(square_sum / count, 1) - mean**2, 0) / (count - 1)
+        centre = mean * count / (count + prior_count)
+        variance = max(min(square_sum / count, 1) - centre**2, 0) / (count - 1)
         noise_variance = (deviation**2 + (mean * noise.evaluated_count) ** 2) / count**2
         return mean, factor * math.sqrt(variance + noise_variance)
 
     mean, error = estimate_mean(
         total.difference, total.squared_difference + noise.squared_difference, noise.difference
     )
-    sign, sign_error = estimate_mean(total.step_share, count, noise.step_share)
+    sign, sign_error = estimate_mean(total.step_share, count, noise.step_share, _PRIOR_SIGN_COUNT)
     if len(sets) == 1:
         shift = min(_compute_forger_weight(job.get_masking(), mean) / count, 1 + abs(mean))
     else:
