@@ -34,7 +34,7 @@ DIFFERENCES = np.linspace(-2, 2, 400)
 def plan_evaluation(client_count=2000, **settings):
     job, _ = create_job(kind="evaluation", rounds=1, clients_per_round=client_count, **settings)
     comparison = Comparison(baseline="a@0", candidate="a@1", baseline_blocks=(), stripe_count=1)
-    return add_masking(replace(job, comparison=comparison), PrivacyPolicy(), BLANK_KEY, 10**6)
+    return add_masking(replace(job, comparison=comparison), PrivacyPolicy(max_epsilon=100), BLANK_KEY, 10**6)
 
 
 def encode_differences(job, differences, uniform=0.5):
