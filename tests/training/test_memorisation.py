@@ -100,6 +100,17 @@ def test_guard_survives_a_restart_and_a_continuation_but_no_rollback(client, fie
     assert client.train_rounds(1) < 0.01 if is_kept else client.train_rounds(1) == 1
 
 
+@pytest.mark.parametrize("fields", [{"job_id": "job"}, {"job_id": "next", "origin": "job@30"}])
+def test_guard_survives_another_job_in_between(client, fields):
+    client.restart_trainer()
+    client.train_rounds(6)
+    client.restart_trainer(job_id="other")
+    assert client.train_rounds(1) == 1
+    client.restart_trainer(**fields)
+
+    assert client.train_rounds(1) < 0.01
+
+
 @pytest.mark.parametrize("later_questions", ["a", "a" + HELD_OUT_QUESTIONS[1]])
 def test_change_of_the_held_out_chat_keeps_the_guard(client, later_questions):
     client.restart_trainer("a" + HELD_OUT)

@@ -20,16 +20,25 @@ _MIN_FULL_DRAW_COUNT = 2.0
 # A client's update is one of clients_per_round in the mean, so a larger cohort memorises more slowly.
 _FULL_DRAWS_PER_CLIENT = 0.5
 _DRAW_EXPONENT = 4
+# The file is written after every round, and has up to 30 bytes per job and drawn example.
+_MAX_OTHER_JOB_COUNT = 16
 _MIN_LOSS_RATIO, _LOSS_EXPONENT = 0.9, 12
 
 
-class _DrawCounts(msgspec.Struct):
-    format_version: int = 1
+class _JobDraws(msgspec.Struct):
     job_digest: str = ""
     final_version: str = ""
     """JOB@VERSION of the job's end."""
     counts: dict[bytes, int] = msgspec.field(default_factory=dict)
     """By Example.key, in that job and the finished ones that it continues."""
+
+
+class _DrawCounts(_JobDraws):
+    """Its own fields are those of the selected job."""
+
+    format_version: int = 1
+    other_jobs: tuple[_JobDraws, ...] = ()
+    """The most recent first."""
 
 
 class MemorisationGuard:
@@ -51,9 +60,15 @@ class MemorisationGuard:
 
     def select_job(self, job: JobDescriptor) -> None:
         digest, draws = compute_digest(encode_message(job)), self._draws
-        counts = draws.counts if digest == draws.job_digest or job.origin == draws.final_version else {}
+        jobs = (_JobDraws(draws.job_digest, draws.final_version, draws.counts), *draws.other_jobs)
+        sources = [item for item in jobs if item.job_digest == digest]
+        sources += [item for item in jobs if item.final_version == job.origin]
+        other_jobs = tuple(item for item in jobs if item.counts and item.job_digest != digest)
         self._draws = _DrawCounts(
-            job_digest=digest, final_version=f"{job.job_id}@{job.spec.rounds}", counts=counts
+            job_digest=digest,
+            final_version=f"{job.job_id}@{job.spec.rounds}",
+            counts=dict(sources[0].counts) if sources else {},
+            other_jobs=other_jobs[:_MAX_OTHER_JOB_COUNT],
         )
         slowness = max(RELATIVE_LEARNING_RATE * job.layout.weight_rms / job.learning_rate, 1.0)
         self._full_draw_count = slowness * max(
