@@ -1,11 +1,12 @@
 openapi: 3.1.0
 info:
-  title: fedlap device protocol
+  title: fedlap device protocol and job API
   version: "1"
   description: >-
     protocol.md explains each field and the retry rules, and formats.md defines the binary bodies.
     Aggregators answer check-ins, and a coordinator names one in the `leader_url` of a 503.
-    All other requests go to the URLs in the check-in reply.
+    A client's other requests go to the URLs in the check-in reply.
+    The leading coordinator answers those with the tag `jobs`, which operations-api.md describes.
   license: {name: MIT, identifier: MIT}
 servers:
   - url: https://{host}:{port}
@@ -101,10 +102,146 @@ paths:
         "200": {$ref: "#/components/responses/Upload"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /operator/v1/jobs:
+    get:
+      operationId: listJobs
+      summary: List the jobs, without their histories
+      tags: [jobs]
+      security: [userToken: []]
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobList"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: submitJob
+      summary: Submit a training job or an evaluation, with a staged model or an origin
+      tags: [jobs]
+      security: [userToken: []]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReceivedSubmission"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /operator/v1/jobs/{job_id}:
+    get:
+      operationId: getJob
+      summary: Get a job's status, history, privacy statement and evaluation result
+      tags: [jobs]
+      security: [userToken: []]
+      parameters:
+        - {$ref: "#/components/parameters/JobId"}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /operator/v1/jobs/{job_id}/{action}:
+    post:
+      operationId: controlJob
+      summary: Pause, resume or cancel a job
+      tags: [jobs]
+      security: [userToken: []]
+      parameters:
+        - {$ref: "#/components/parameters/JobId"}
+        - {name: action, in: path, required: true, schema: {enum: [pause, resume, cancel]}}
+        - {name: command_id, in: query, required: true, schema: {type: string}}
+        - {name: command_count, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /operator/v1/commands:
+    get:
+      operationId: countCommands
+      summary: Get the `command_count` for the next command
+      tags: [jobs]
+      security: [userToken: []]
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CommandCount"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /operator/v1/blobs/{digest}:
+    put:
+      operationId: stageBlob
+      summary: Stage a block or an asset of a model for a submission
+      tags: [jobs]
+      security: [userToken: []]
+      parameters:
+        - {$ref: "#/components/parameters/Digest"}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Success.
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /operator/v1/funnels/{job_id}:
+    get:
+      operationId: getFunnel
+      summary: Count a job's clients by stage, reason code and attribute
+      tags: [jobs]
+      security: [userToken: []]
+      parameters:
+        - {$ref: "#/components/parameters/JobId"}
+        - {name: by, in: query, schema: {type: string, default: release}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Funnel"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /operator/v1/eligible-clients:
+    post:
+      operationId: countEligibleClients
+      summary: Estimate the clients that meet some conditions
+      tags: [jobs]
+      security: [userToken: []]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EligibilityQuery"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EligibleClients"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /operator/v1/policy:
+    post:
+      operationId: getPolicy
+      summary: Get the key holders' policy, and what the clients have spent in some periods
+      tags: [jobs]
+      security: [userToken: []]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PolicyQuery"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PolicyReply"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
+    userToken:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: A viewer's token reads. A submitter's or operator's also stages, submits and controls.
     deviceToken: {type: http, scheme: bearer, bearerFormat: JWT}
   parameters:
+    JobId: {name: job_id, in: path, required: true, schema: {type: string}}
     Digest:
       name: digest
       in: path
@@ -142,7 +279,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/ErrorReply"}
     Error:
-      description: 400 invalid_input, 401 unauthenticated, 403 forbidden or 404 not_found.
+      description: 400 invalid_input, 401 unauthenticated, 403 forbidden, 404 not_found, or 409 conflict or fenced.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/ErrorReply"}
@@ -833,3 +970,560 @@ components:
           - {type: 'null'}
           default: null
       required: [block, patch, patch_size_bytes, master, contributors]
+    JobList:
+      type: object
+      properties:
+        jobs:
+          type: array
+          items: {$ref: '#/components/schemas/JobStatus'}
+      required: [jobs]
+    JobStatus:
+      type: object
+      properties:
+        job_id: {type: string}
+        spec: {$ref: '#/components/schemas/JobSpec'}
+        phase:
+          enum: [cancelled, finished, paused, queued, running]
+        reason_code: {type: string}
+        reason: {type: string}
+        submitted_unix_seconds: {type: number}
+        submitter:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+        started_unix_seconds:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        descriptor_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        latest_version: {type: integer}
+        manifest_digests:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+          default: []
+        progress:
+          anyOf:
+          - {$ref: '#/components/schemas/JobProgress'}
+          - {type: 'null'}
+          default: null
+        open_rounds:
+          type: array
+          items: {$ref: '#/components/schemas/OpenRoundStatus'}
+          default: []
+        plan_reasons:
+          type: array
+          items: {type: string}
+          default: []
+        client_refusals:
+          type: array
+          items: {$ref: '#/components/schemas/RefusalSummary'}
+          default: []
+        client_faults:
+          type: array
+          items: {type: string}
+          default: []
+        history:
+          type: array
+          items: {$ref: '#/components/schemas/RoundSummary'}
+          default: []
+        privacy: {type: string, default: ''}
+        quality:
+          $ref: '#/components/schemas/JobQuality'
+          default: {}
+        accepted_version: {type: integer, default: 0}
+        expired_job_ids:
+          type: array
+          items: {type: string}
+          default: []
+        awaited_job_ids:
+          type: array
+          items: {type: string}
+          default: []
+      required: [job_id, spec, phase, reason_code, reason, submitted_unix_seconds, descriptor_digest, latest_version]
+    JobProgress:
+      type: object
+      properties:
+        wait_seconds: {type: number}
+        max_wait_seconds: {type: number}
+        lacks_clients: {type: boolean, default: false}
+      required: [wait_seconds, max_wait_seconds]
+    OpenRoundStatus:
+      type: object
+      properties:
+        round: {type: integer}
+        block: {type: integer}
+        assigned_count: {type: integer}
+        delivered_count: {type: integer}
+        deadline_seconds:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+      required: [round, block, assigned_count, delivered_count, deadline_seconds]
+    RefusalSummary:
+      description: Clients that cannot take part in a job.
+      type: object
+      properties:
+        reason: {type: string}
+        client_count: {type: integer}
+        message: {type: string}
+        is_estimate: {type: boolean, default: false}
+      required: [reason, client_count, message]
+    RoundSummary:
+      type: object
+      properties:
+        round: {type: integer}
+        block: {type: integer}
+        committed_unix_seconds: {type: number}
+        commit_seconds: {type: number}
+        step_seconds:
+          type: object
+          additionalProperties: {type: number}
+          default: {}
+        train_seconds:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+        assigned_count: {type: integer}
+        counted_count: {type: integer}
+        step_budget:
+          anyOf:
+          - {type: integer}
+          - {type: 'null'}
+          default: null
+        scheduled_steps:
+          anyOf:
+          - {type: integer}
+          - {type: 'null'}
+          default: null
+        counted_steps:
+          anyOf:
+          - {type: integer}
+          - {type: 'null'}
+          default: null
+        prefetching_count: {type: integer}
+        patch_size_bytes: {type: integer}
+        refusal_counts:
+          type: object
+          additionalProperties: {type: integer}
+        statistics:
+          anyOf:
+          - {$ref: '#/components/schemas/RoundStatistics'}
+          - {type: 'null'}
+          default: null
+        train_loss:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        train_detail:
+          $ref: '#/components/schemas/LossDetail'
+          default: {}
+        diverged_count: {type: integer, default: 0}
+        gain:
+          anyOf:
+          - {$ref: '#/components/schemas/Gain'}
+          - {type: 'null'}
+          default: null
+        held_out_loss:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        initial_held_out_loss:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        held_out_detail:
+          $ref: '#/components/schemas/LossDetail'
+          default: {}
+        initial_held_out_detail:
+          $ref: '#/components/schemas/LossDetail'
+          default: {}
+        released_share:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+        was_paused: {type: boolean, default: false}
+      required: [round, block, committed_unix_seconds, commit_seconds, train_seconds, assigned_count, counted_count,
+        prefetching_count, patch_size_bytes, refusal_counts]
+    RoundStatistics:
+      type: object
+      properties:
+        set_sums:
+          type: array
+          items: {$ref: '#/components/schemas/StatisticsFields'}
+        noise_deviation: {type: number, default: 0.0}
+        evaluation:
+          anyOf:
+          - {$ref: '#/components/schemas/Evaluation'}
+          - {type: 'null'}
+          default: null
+        difference_clip: {type: number, default: 0.0}
+      required: [set_sums]
+    StatisticsFields:
+      description: One number per field. A client's are from -1 to 1. See aggregation/evaluation/statistics.py.
+      type: array
+      prefixItems:
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      - {type: number, default: 0}
+      minItems: 0
+      maxItems: 10
+    Evaluation:
+      type: array
+      prefixItems:
+      - {type: integer}
+      - enum: [recent, total]
+      - {type: integer}
+      - {type: integer}
+      minItems: 4
+      maxItems: 4
+    LossDetail:
+      type: object
+      properties:
+        error: {type: number, default: 0.0}
+        has_diverged: {type: boolean, default: false}
+      required: []
+    Gain:
+      description: The clients' mean of loss(reference_version) - loss(version), on their held-out chats, in nats.
+      type: object
+      properties:
+        version: {type: integer}
+        first_version: {type: integer}
+        reference_version: {type: integer}
+        value: {type: number}
+        error: {type: number}
+        clip: {type: number}
+      required: [version, first_version, reference_version, value, error, clip]
+    JobQuality:
+      description: What the evaluations up to a job's latest commit show.
+      type: object
+      properties:
+        gain:
+          anyOf:
+          - {$ref: '#/components/schemas/Gain'}
+          - {type: 'null'}
+          default: null
+        divergence:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+        limitation:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+        comparison:
+          anyOf:
+          - {$ref: '#/components/schemas/ComparisonResult'}
+          - {type: 'null'}
+          default: null
+      required: []
+    ComparisonResult:
+      description: The result of an evaluation job. Each error is half the width of a 95% interval, with the noise.
+      type: object
+      properties:
+        baseline: {type: string}
+        candidate: {type: string}
+        difference: {type: number}
+        error: {type: number}
+        improved_share: {type: number}
+        improved_error: {type: number}
+        client_count: {type: integer}
+        clip: {type: number}
+        max_forger_shift: {type: number}
+      required: [baseline, candidate, difference, error, improved_share, improved_error, client_count, clip, max_forger_shift]
+    ReceivedSubmission:
+      description: A request with an `idempotency_key` needs no `job_id`.
+      type: object
+      properties:
+        spec: {$ref: '#/components/schemas/JobSpec'}
+        model:
+          anyOf:
+          - {$ref: '#/components/schemas/ImportedModel'}
+          - {type: 'null'}
+          default: null
+        origin:
+          anyOf:
+          - {$ref: '#/components/schemas/VersionReference'}
+          - {type: 'null'}
+          default: null
+        idempotency_key:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+        after_job_id:
+          anyOf:
+          - {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+          - {type: 'null'}
+          default: null
+        job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+      required: [spec]
+    ImportedModel:
+      type: object
+      properties:
+        layout: {$ref: '#/components/schemas/ModelLayout'}
+        block_digests:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+      required: [layout, block_digests]
+    VersionReference:
+      type: object
+      properties:
+        job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+        version: {type: integer}
+      required: [job_id, version]
+    CommandCount:
+      type: object
+      properties:
+        command_count: {type: integer, minimum: 0, maximum: 9007199254740992}
+      required: [command_count]
+    EligibilityQuery:
+      type: object
+      properties:
+        eligibility:
+          type: object
+          propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}
+          additionalProperties:
+            anyOf:
+            - type: array
+              items:
+                anyOf:
+                - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+                - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+                - {type: boolean}
+              maxItems: 256
+              minItems: 1
+            - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+            - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+            - {type: boolean}
+            - {$ref: '#/components/schemas/AttributeRange'}
+          maxProperties: 16
+          default: {}
+        by:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+      required: []
+    PolicyQuery:
+      type: object
+      properties:
+        eligibility:
+          type: object
+          propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}
+          additionalProperties:
+            anyOf:
+            - type: array
+              items:
+                anyOf:
+                - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+                - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+                - {type: boolean}
+              maxItems: 256
+              minItems: 1
+            - {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
+            - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
+            - {type: boolean}
+            - {$ref: '#/components/schemas/AttributeRange'}
+          maxProperties: 16
+          default: {}
+        account:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+        origin:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
+        periods:
+          type: array
+          items: {type: string}
+          maxItems: 64
+          default: []
+      required: []
+    EligibleClients:
+      type: object
+      properties:
+        count: {type: integer}
+        min_count: {type: integer}
+        max_count: {type: integer}
+        checked_in_count: {type: integer}
+        fleet_size: {type: integer}
+        sample_size: {type: integer}
+        is_sample_complete: {type: boolean}
+        unmet_conditions:
+          type: array
+          items: {$ref: '#/components/schemas/UnmetCondition'}
+          default: []
+        values:
+          type: array
+          items: {type: string}
+          default: []
+      required: [count, min_count, max_count, checked_in_count, fleet_size, sample_size, is_sample_complete]
+    UnmetCondition:
+      type: object
+      properties:
+        name: {type: string}
+        is_reported: {type: boolean}
+        common_texts:
+          type: array
+          items: {type: string}
+      required: [name, is_reported, common_texts]
+    Funnel:
+      type: object
+      properties:
+        job_id: {type: string}
+        latest_version: {type: integer}
+        by: {type: string}
+        values:
+          type: array
+          items: {type: string}
+        attribute_names:
+          type: array
+          items: {type: string}
+        stages:
+          type: array
+          items: {$ref: '#/components/schemas/FunnelStage'}
+      required: [job_id, latest_version, by, values, attribute_names, stages]
+    FunnelStage:
+      type: object
+      properties:
+        count: {type: integer}
+        is_estimate: {type: boolean}
+        by_value:
+          type: object
+          additionalProperties: {type: integer}
+        name:
+          enum: [assigned, counted, eligible, enrolled, loaded, online]
+        losses:
+          type: array
+          items: {$ref: '#/components/schemas/FunnelLoss'}
+      required: [count, is_estimate, by_value, name, losses]
+    FunnelLoss:
+      type: object
+      properties:
+        count: {type: integer}
+        is_estimate: {type: boolean}
+        by_value:
+          type: object
+          additionalProperties: {type: integer}
+        reason_code: {type: string}
+        description: {type: string}
+        is_fault: {type: boolean}
+        details:
+          type: object
+          additionalProperties: {type: integer}
+      required: [count, is_estimate, by_value, reason_code, description, is_fault, details]
+    PolicyReply:
+      type: object
+      properties:
+        policy: {$ref: '#/components/schemas/PrivacyPolicy'}
+        identity_keys:
+          type: array
+          items: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        enrolled_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        operator_holds_keys: {type: boolean, default: false}
+        costs:
+          $ref: '#/components/schemas/FleetCosts'
+          default: {}
+      required: [policy, identity_keys]
+    PrivacyPolicy:
+      description: The weakest job that clients and key holders accept. An unknown term is an error.
+      type: object
+      properties:
+        min_sum_size: {type: integer, minimum: 2, default: 100}
+        min_noise: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
+        allow_plain_updates: {type: boolean, default: false}
+        max_epsilon:
+          anyOf:
+          - {type: number, minimum: 0.01}
+          - enum: [inf]
+          - {type: 'null'}
+          default: null
+        max_total_epsilon:
+          anyOf:
+          - {type: number, minimum: 0.01}
+          - enum: [inf]
+          - {type: 'null'}
+          default: null
+        budget_period:
+          anyOf:
+          - enum: [day, month, quarter, week, year]
+          - {type: 'null'}
+          default: null
+        budget_start:
+          anyOf:
+          - {type: string, format: date}
+          - {type: 'null'}
+          default: null
+      required: []
+    FleetCosts:
+      type: object
+      properties:
+        account_costs:
+          $ref: '#/components/schemas/RecordedCosts'
+          default: {}
+        total_costs:
+          type: array
+          items: {$ref: '#/components/schemas/CostQuantile'}
+          default: []
+        absent_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        present_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        origin_entry_digests:
+          anyOf:
+          - type: array
+            items: {type: string}
+          - {type: 'null'}
+          default: null
+        periods:
+          type: array
+          items: {type: string}
+          default: []
+        max_cumulative_cost: {type: number, default: 0.0}
+      required: []
+    RecordedCosts:
+      description: They follow from the clients' participation alone, which the coordinators see anyway.
+      type: object
+      properties:
+        quantiles:
+          type: array
+          items: {$ref: '#/components/schemas/CostQuantile'}
+          default: []
+        revoked_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        new_count:
+          anyOf:
+          - {type: integer, minimum: 0, maximum: 9007199254740992}
+          - {type: 'null'}
+          default: null
+        periods:
+          type: array
+          items: {type: string}
+          default: []
+        budget_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        max_budget_cost: {type: number, default: 0.0}
+        max_cumulative_cost: {type: number, default: 0.0}
+      required: []
+    CostQuantile:
+      description: The clients after the previous quantile, up to `last_rank`, have each spent at most `cost`.
+      type: array
+      prefixItems:
+      - {type: integer}
+      - {type: number}
+      minItems: 2
+      maxItems: 2

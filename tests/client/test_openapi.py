@@ -11,14 +11,27 @@ from typing import Any
 import msgspec
 import yaml
 
-from fedlap.protocol import device_messages
+from fedlap.protocol import device_messages, operator_messages
 from fedlap.protocol.device_messages import CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import ErrorReply
+from fedlap.protocol.fleet_messages import EligibleClients
+from fedlap.protocol.funnel import FUNNEL_PATH, Funnel
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.manifest import Manifest
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 WIRE_TYPES = (CheckIn, CheckInReply, UploadReply, ErrorReply)
+JOB_API_TYPES = (
+    operator_messages.JobList,
+    operator_messages.ReceivedSubmission,
+    operator_messages.CommandCount,
+    operator_messages.EligibilityQuery,
+    operator_messages.PolicyQuery,
+    EligibleClients,
+    Funnel,
+    PolicyReply,
+)
 
 
 def remove_prose(value: Any) -> Any:
@@ -29,7 +42,7 @@ def remove_prose(value: Any) -> Any:
 
 def create_schemas() -> dict[str, Any]:
     _, schemas = msgspec.json.schema_components(
-        (*WIRE_TYPES, JobDescriptor, Manifest), ref_template="#/components/schemas/{name}"
+        (*WIRE_TYPES, JobDescriptor, Manifest, *JOB_API_TYPES), ref_template="#/components/schemas/{name}"
     )
     for schema in schemas.values():
         del schema["title"]
@@ -37,6 +50,7 @@ def create_schemas() -> dict[str, Any]:
         schema.pop("additionalProperties", None)
     # Aggregators read it before they decode a CheckIn, and it has no default on the wire.
     schemas["CheckIn"]["properties"]["format_version"] = {"type": "integer"}
+    del schemas["ReceivedSubmission"]["properties"]["job_id"]["default"]
     return msgspec.json.decode(msgspec.json.encode(schemas))
 
 
@@ -51,7 +65,12 @@ def test_openapi_matches_the_message_types_and_paths() -> None:
     document = msgspec.yaml.decode(text)
     assert remove_prose(document["components"]["schemas"]) == remove_prose(create_schemas())
     constants = vars(device_messages)
-    assert set(document["paths"]) == {value for name, value in constants.items() if name.endswith("_PATH")}
+    device_paths = {path for path in document["paths"] if not path.startswith("/operator/")}
+    assert device_paths == {value for name, value in constants.items() if name.endswith("_PATH")}
+    assert all(
+        path in (*vars(operator_messages).values(), FUNNEL_PATH)
+        for path in document["paths"].keys() - device_paths
+    )
     assert all(value in text for name, value in constants.items() if name.endswith("_HEADER"))
     for section, name in re.findall(r"#/components/(\w+)/(\w+)", text):
         assert name in document["components"][section]

@@ -3,6 +3,7 @@
 test_example_client.py validates every exchange of a whole job.
 """
 
+import hashlib
 import json
 from pathlib import Path
 
@@ -14,10 +15,10 @@ import pytest
 from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
 from fedlap.transport.http_client import create_client_context
-from tests.coordinator.fleet import run_servers
-from tests.javascript.openapi import DOCUMENT, Exchange, validate_response, validate_schema
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
+from tests.javascript.openapi import DOCUMENT, Exchange, validate_request, validate_response, validate_schema
 from tests.support.cluster import wait_until
-from tests.support.trainer import submit_tiny_job
+from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 VECTOR_PATH = Path(__file__).parents[2] / "docs" / "vectors" / "manifest.json"
 UNKNOWN_DIGEST = "0" * 64
@@ -96,3 +97,51 @@ async def test_documents_and_errors_of_real_servers_conform(tmp_path):
             await send_request("GET", url, raw_path, {"Range": "bytes=10000-"}),
         ]
     assert [status for status, _ in responses] == [200, 206, 400, 401, 403, 404, 416]
+
+
+async def test_every_operation_of_the_job_api_conforms(tmp_path):
+    spec, operation_ids = JobSpec(rounds=2, clients_per_round=2, privacy_epsilon=8), set()
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, [TinyTrainer(), TinyTrainer()]):
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        await wait_for_phase(operator, "tiny", "finished")
+        profile = create_access_profile(tmp_path, "operator", "alice")
+        evaluation = {
+            "kind": "evaluation",
+            "baseline": "tiny@0",
+            "candidate": "tiny",
+            "rounds": 1,
+            "clients_per_round": 2,
+        }
+        submission = {"job_id": "next", "spec": evaluation}
+        async with aiohttp.ClientSession(
+            profile.coordinator_urls[0], headers={"Authorization": f"Bearer {profile.token}"}
+        ) as session:
+            for method, path, options in [
+                ("PUT", f"blobs/{hashlib.sha256(b'a').hexdigest()}", {"data": b"a"}),
+                ("POST", "jobs", {"json": submission}),
+                ("GET", "jobs", {}),
+                ("GET", "jobs/tiny", {}),
+                ("GET", "funnels/next", {"params": {"by": "locale"}}),
+                ("GET", "commands", {}),
+                ("POST", "jobs/next/cancel", {"params": {"command_id": "a"}}),
+                ("POST", "eligible-clients", {"json": {"eligibility": {"release": {"min": "0.1"}}}}),
+                ("POST", "policy", {"json": {"account": "tiny"}}),
+            ]:
+                path, context = f"/operator/v1/{path}", create_client_context(profile.ca_certificate)
+                async with session.request(method, path, ssl=context, **options) as response:
+                    assert response.status == 200, await response.text()
+                    body = await response.json(content_type=None)
+                headers = {name.lower(): value for name, value in response.headers.items()}
+                exchange = Exchange(
+                    method,
+                    path,
+                    dict(response.request_info.headers) | options.get("params", {}),
+                    options.get("json"),
+                    200,
+                    headers,
+                    body,
+                )
+                validate_request(exchange)
+                operation_ids.add(validate_response(exchange))
+    paths = (item for path, item in DOCUMENT["paths"].items() if path.startswith("/operator/"))
+    assert operation_ids == {operation["operationId"] for item in paths for operation in item.values()}
