@@ -7,7 +7,7 @@ BUILD_PACKAGES := python3-venv g++
 DEMO_PACKAGES := $(BUILD_PACKAGES) iproute2 nftables
 ENGINE_TEST_PACKAGES := $(BUILD_PACKAGES) cmake ninja-build g++-aarch64-linux-gnu qemu-user
 # Some builds of Node.js include npm, and conflict with its package.
-TEST_PACKAGES := $(DEMO_PACKAGES) $(ENGINE_TEST_PACKAGES) nginx-light nodejs chromium $(if $(shell command -v npm),,npm)
+TEST_PACKAGES := $(DEMO_PACKAGES) $(ENGINE_TEST_PACKAGES) nginx-light nodejs chromium libnss3-tools $(if $(shell command -v npm),,npm)
 PACKAGES := $(DEMO_PACKAGES)
 TORCH := torch==2.13.0
 TORCH_CPU_INDEX := https://download.pytorch.org/whl/cpu

@@ -322,6 +322,7 @@ async def test_metrics_count_replies(leader, tmp_path):
         text = await response.text()
     assert 'fedlap_aggregator_upload_replies_total{status="received"} 1.0' in text
     assert "fedlap_aggregator_updates 1.0" in text
+    assert f'fedlap_aggregator_latest_version{{job_id="{leader.job.job_id}"}} 0.0' in text
 
 
 @pytest.mark.parametrize(

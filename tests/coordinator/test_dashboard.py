@@ -1,13 +1,17 @@
-"""The dashboard in Chromium."""
+"""The dashboard in a Chromium that verifies certificates."""
 
 import contextlib
 import dataclasses
 import math
 import os
 import signal
+import tempfile
+from importlib import metadata
+from pathlib import Path
 
 from playwright.async_api import async_playwright, expect
 
+from fedlap.client.trainer import ModelLoadError
 from fedlap.operations.cluster.diagnosis import diagnose_cluster
 from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.job import JobSpec
@@ -15,7 +19,7 @@ from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wa
 from tests.coordinator.test_reported_losses import ScriptedTrainer
 from tests.coordinator.test_service import DivergingTrainer
 from tests.support.cluster import run_cluster
-from tests.support.pages import CHROMIUM_OPTIONS, LAYOUT_CHECK_SCRIPT
+from tests.support.pages import CHROMIUM_OPTIONS, LAYOUT_CHECK_SCRIPT, create_trusting_environment
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 JOB_NAME = "<img src=x onerror=alert(1)>" + "x" * 100
@@ -25,9 +29,11 @@ JOB_NAME = "<img src=x onerror=alert(1)>" + "x" * 100
 async def open_dashboard(profile, origin):
     """Yield the page. Afterwards assert that no script failed, and that it contacted only coordinators."""
     requested_urls, script_errors = [], []
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(**CHROMIUM_OPTIONS)
-        page = await browser.new_page(ignore_https_errors=True)
+    async with async_playwright() as playwright, contextlib.AsyncExitStack() as stack:
+        home_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        environment = create_trusting_environment(home_directory, profile.ca_certificate)
+        browser = await playwright.chromium.launch(**CHROMIUM_OPTIONS, env=environment)
+        page = await browser.new_page()
         page.on("request", lambda request: requested_urls.append(request.url))
         page.on("pageerror", lambda error: script_errors.append(error))
         expect.set_options(timeout=60_000)
@@ -163,11 +169,22 @@ async def test_a_job_whose_clients_leave_after_its_first_round_is_overdue(tmp_pa
             await expect(page.locator("#end-answer")).to_contain_text("No commit for")
 
 
+class UnloadableTrainer(TinyTrainer):
+    def load_model(self, *arguments):
+        raise ModelLoadError(JOB_NAME)
+
+
+async def expect_funnel(page):
+    await expect(page.locator("#funnel th")).to_have_text(["", "(all)", metadata.version("fedlap"), ""])
+    await expect(page.locator("#funnel .warning")).to_contain_text([f"cannot load the model1: {JOB_NAME}"])
+    await expect(page.locator("#funnel .stage td:nth-child(2)")).to_have_text(["5", "5", "5", "4", "4", "4"])
+
+
 async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_path):
-    trainers = [TinyTrainer(step_seconds=0.1) for _ in range(3)]
+    trainers = [*(TinyTrainer(step_seconds=0.1) for _ in range(4)), UnloadableTrainer()]
     async with run_cluster(tmp_path, 3, 2) as cluster, run_clients(tmp_path, trainers):
         operator, profile = cluster.operator, cluster.create_profile("viewer", "alice")
-        spec = JobSpec(rounds=10_000, clients_per_round=3, local_steps=4)
+        spec = JobSpec(rounds=10_000, clients_per_round=4, local_steps=4)
         await submit_tiny_job(operator, tmp_path / "model", spec)
         urls = {f"coordinator-{number}": url for number, url in enumerate(profile.coordinator_urls, 1)}
         first_leader_id = await cluster.find_leader_id()
@@ -176,6 +193,7 @@ async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_
             banner, notice = page.locator("#cluster"), page.locator("#job-notice")
             await sign_in(page, profile.token)
             await expect(banner).to_have_text(f"No problems. Leader: {first_leader_id}")
+            await expect_funnel(page)
 
             # The page's own origin fails.
             cluster.kill_node(first_leader_id)
@@ -183,6 +201,7 @@ async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_
             version = (await operator.get_job("tiny")).latest_version
             await page.wait_for_function(f"() => document.querySelector('progress').value > {version + 1}")
             await expect(notice).to_be_hidden()
+            await expect_funnel(page)
             for node_id in (first_leader_id, "aggregator-2"):
                 await expect(page.locator("#nodes tr", has_text=node_id)).to_contain_text("unreachable")
 

@@ -1,8 +1,22 @@
 """Chromium's options, and a check of a page's layout."""
 
+import os
 import shutil
+import subprocess
 
 CHROMIUM_OPTIONS = {"executable_path": shutil.which("chromium")}
+
+
+def create_trusting_environment(home_directory, ca_certificate):
+    """Return the environment of a Chromium whose user has imported `ca_certificate`."""
+    (directory := home_directory / ".pki/nssdb").mkdir(parents=True)
+    command = ["certutil", "-d", f"sql:{directory}"]
+    subprocess.run([*command, "-N", "--empty-password"], check=True)
+    subprocess.run(
+        [*command, "-A", "-a", "-n", "fedlap", "-t", "C,,"], input=ca_certificate, text=True, check=True
+    )
+    return os.environ | {"HOME": str(home_directory)}
+
 
 # Returns the page's defects: horizontal overflow, and chart labels that are small, clipped or overlapping.
 LAYOUT_CHECK_SCRIPT = """async () => {
