@@ -3,6 +3,7 @@
 import asyncio
 import random
 import ssl
+import sys
 from types import SimpleNamespace
 
 import pytest
@@ -11,7 +12,7 @@ from aiohttp.test_utils import TestServer
 
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.client.parts import transfer_parts
-from fedlap.client.state.links import PART_BYTES, ConnectionTuner, RateMonitor
+from fedlap.client.state.links import PART_BYTES, ConnectionTuner, LossSample, RateMonitor
 from fedlap.client.state.operations import SendUpdate
 from fedlap.client.upload.attempt import UploadAttempt
 from fedlap.protocol.device_messages import CONNECTION_LIMIT_HEADER, UPLOAD_PATH, AggregatorAddress
@@ -28,9 +29,10 @@ def transfer_body(
     connection_rate: float,
     grant: int = 8,
     latency_seconds: float = 0.0,
+    loss_share: float | None = None,
 ) -> int:
     """Feed the tuner parts whose rates vary by 20%. Return the number of requests."""
-    generator, request_count = random.Random(0), 0
+    generator, request_count, sent_bytes = random.Random(0), 0, 0
     tuner.start_transfer(10.0)
     while size_bytes > 0:
         is_split = tuner.should_split(size_bytes)
@@ -41,6 +43,9 @@ def transfer_body(
         )
         rate = min(link_rate / count, connection_rate) * generator.uniform(0.8, 1.2)
         tuner.apply_grant({CONNECTION_LIMIT_HEADER: str(grant)})
+        if loss_share is not None:
+            sent_bytes += part_bytes
+            tuner.record_loss(LossSample(sent_bytes, int(loss_share * sent_bytes / 1448)))
         # While one connection waits for its reply, the others use the link.
         tuner.record_part(part_bytes, part_bytes / rate + latency_seconds * (count == 1), count)
         size_bytes, request_count = size_bytes - part_bytes, request_count + 1
@@ -121,7 +126,39 @@ def test_lossy_connection_that_starts_fast_is_probed_again_within_the_transfer()
     ("size_bytes", "mbit_s", "expected_count"), [(10**6, 1, 1), (7_800_000, 10, 2), (50_000_000, 1000, 2)]
 )
 def test_short_transfer_is_not_probed(size_bytes: int, mbit_s: int, expected_count: int) -> None:
-    assert transfer_body(ConnectionTuner(), size_bytes, mbit_s * MBIT, mbit_s * MBIT) == expected_count
+    tuner = ConnectionTuner()
+    request_counts = [transfer_body(tuner, size_bytes, mbit_s * MBIT, mbit_s * MBIT) for _ in range(3)]
+    assert request_counts == [expected_count, 1, 1]
+
+
+@pytest.mark.parametrize(
+    ("size_bytes", "loss_share", "is_probed"),
+    [(6 * 10**6, 0, False), (6 * 10**6, 0.01, True), (10**8, 0, True)],
+)
+def test_link_without_loss_is_probed_only_by_a_very_long_transfer(size_bytes, loss_share, is_probed) -> None:
+    tuner = ConnectionTuner()
+    counts = [transfer_body(tuner, size_bytes, 10 * MBIT, 2 * MBIT, loss_share=loss_share) for _ in range(2)]
+    assert tuner.proven_count == (8 if is_probed else 1)
+    assert is_probed or counts == [3, 1]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+async def test_upload_tells_the_tuner_the_totals_of_its_connection() -> None:
+    async def receive_body(request: web.Request) -> web.Response:
+        await request.read()
+        return web.json_response({"status": "received", "incarnation": "1"})
+
+    application, tuner, samples = web.Application(client_max_size=2**22), ConnectionTuner(), []
+    application.router.add_put(UPLOAD_PATH, receive_body)
+    tuner.record_loss = samples.append
+    payload = SimpleNamespace(
+        size_bytes=2**21, digest="0" * 64, read=lambda _, size: asyncio.sleep(0, bytes(size))
+    )
+    async with TestServer(application) as server, HttpClient(ssl.create_default_context(), "token") as http:
+        aggregator = AggregatorAddress("a", str(server.make_url("")).rstrip("/"), "1")
+        send = SendUpdate(PendingUpdate("job", 1, 0, "ticket", payload), aggregator, ((0, 2**21),), 20.0)
+        await UploadAttempt(send, http, tuner).run([].append, [].append)
+    assert 2**21 < samples[0].acknowledged_bytes < 2**21 + 2000 and samples[0].retransmission_count < 100
 
 
 async def test_parts_cover_the_ranges_and_stay_near_a_blocked_one() -> None:

@@ -3,7 +3,9 @@
 journal/parallel-ranges.md and journal/connection-grants.md have the measurements.
 """
 
+import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from fedlap.protocol.device_messages import CONNECTION_LIMIT_HEADER, MAX_TRANSFER_CONNECTIONS
 
@@ -16,6 +18,17 @@ _TRANSFERS_PER_PROBE = 8
 _MIN_GAIN = 1.3
 _SAMPLE_SECONDS = 2.0
 _SLOWDOWN_FACTOR = 4
+# About 720 segments. A link with 1% loss delivers them without a retransmission once in 1,400 connections.
+_LOSS_SAMPLE_BYTES = 2 * PART_BYTES
+# A proxy can hide the loss, so a transfer that lasts about a whole round is probed even without any.
+_LOSSLESS_DURATION_FACTOR = 4
+
+
+class LossSample(NamedTuple):
+    """The totals of one connection. Only a sender on Linux knows them."""
+
+    acknowledged_bytes: int = 0
+    retransmission_count: int = 0
 
 
 class ConnectionTuner:
@@ -37,9 +50,11 @@ class ConnectionTuner:
         """During a probe: the rate of one connection before it."""
         self._parallel_rate: float | None = None
         """The rate of the last probe."""
-        self._is_single_enough = False
+        self._is_single_enough = self._is_lossless = False
         self._min_probed_seconds = _MIN_PROBED_SECONDS
         self._part_rate: float | None = None
+        self._remaining_bytes = math.inf
+        """At the start of the latest request."""
         self._sampled_bytes, self._sampled_seconds, self._sampled_parts = 0, 0.0, 0
 
     @property
@@ -65,12 +80,22 @@ class ConnectionTuner:
         granted_count = int(grant) if grant.isdecimal() else MAX_TRANSFER_CONNECTIONS
         self.granted_count = min(max(granted_count, 1), MAX_TRANSFER_CONNECTIONS)
 
+    def record_loss(self, sample: LossSample) -> None:
+        if sample.retransmission_count > sample.acknowledged_bytes // (2 * _LOSS_SAMPLE_BYTES):
+            self._is_lossless = False
+        elif sample.acknowledged_bytes >= _LOSS_SAMPLE_BYTES:
+            self._is_lossless = True
+
     def should_split(self, remaining_bytes: int) -> bool:
         """Return whether to move `remaining_bytes` in parts, and not in one request."""
+        self._remaining_bytes = remaining_bytes
         if self.connection_count > 1 or self.granted_count == 1:
             return self.connection_count > 1
-        is_short = self._part_rate and remaining_bytes < self._min_probed_seconds * self._part_rate
-        return remaining_bytes >= _MIN_PROBED_BYTES and not is_short and not self._is_single_enough
+        return remaining_bytes >= _MIN_PROBED_BYTES and not self._is_short() and not self._is_single_enough
+
+    def _is_short(self) -> bool:
+        seconds = self._min_probed_seconds * (_LOSSLESS_DURATION_FACTOR if self._is_lossless else 1)
+        return self._part_rate is not None and self._remaining_bytes < seconds * self._part_rate
 
     def record_part(self, size_bytes: int, duration_seconds: float, concurrency: int) -> None:
         """Record a request during all of which `concurrency` requests were running."""
@@ -100,7 +125,7 @@ class ConnectionTuner:
             self._is_single_enough = (
                 self._parallel_rate is not None and self._parallel_rate < _MIN_GAIN * rate
             )
-            if not self._is_single_enough:
+            if not (self._is_single_enough or self._is_short()):
                 self.connection_count, self._single_rate = MAX_TRANSFER_CONNECTIONS, rate
                 self.part_bytes = PART_BYTES
 

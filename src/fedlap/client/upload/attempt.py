@@ -82,6 +82,7 @@ class UploadAttempt:
         self._requests.append(request := UploadRequest(self._send.update, byte_range))
         reply = await request.send_body(self._http, self._send.aggregator.url)
         self._tuner.apply_grant(request.response_headers)
+        self._tuner.record_loss(request.loss_sample)
         if self._reply is None or self._reply.status == "partial":
             self._reply = reply
 

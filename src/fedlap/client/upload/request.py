@@ -17,6 +17,7 @@ import aiohttp
 from aiohttp.abc import AbstractStreamWriter
 
 from fedlap.client.interfaces import PendingUpdate
+from fedlap.client.state.links import LossSample
 from fedlap.protocol.device_messages import (
     TICKET_HEADER,
     UPLOAD_LENGTH_HEADER,
@@ -31,8 +32,8 @@ _CHUNK_BYTES = 128 * 1024
 _MAX_REPLY_BYTES = 64 * 1024
 _ANSWER_TIMEOUT_FACTOR = 3
 """A busy aggregator may still be reading an acknowledged body. Sending it again would add to the load."""
-# tcpi_unacked, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info.
-_TCP_INFO = struct.Struct("=24xI92xQ16xI")
+# tcpi_unacked, tcpi_total_retrans, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info.
+_TCP_INFO = struct.Struct("=24xI72xI16xQ16xI")
 # Some builds of Python lack socket.TCP_NOTSENT_LOWAT.
 _LINUX_TCP_NOTSENT_LOWAT = 25
 _NO_TIMEOUT = aiohttp.ClientTimeout()
@@ -53,6 +54,7 @@ class UploadRequest(aiohttp.Payload):
         self._is_answered = False
         self.started_at = self.progressed_at = time.monotonic()
         self.delivered_bytes = 0
+        self.loss_sample = LossSample()
         self.response_headers: Mapping[str, str] = {}
 
     @property
@@ -71,6 +73,7 @@ class UploadRequest(aiohttp.Payload):
             if self._local_error is not None:
                 raise self._local_error from None
             raise
+        self._poll_socket()
         self._is_answered = True
         is_stored = reply.status in ("received", "partial") and not reply.retry_after_seconds
         if is_stored and self._written_bytes == self._length_bytes:
@@ -147,7 +150,10 @@ class UploadRequest(aiohttp.Payload):
             return
         with contextlib.suppress(OSError, struct.error):
             information = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            unacknowledged_segments, acknowledged_bytes, unsent_bytes = _TCP_INFO.unpack(information)
+            unacknowledged_segments, retransmission_count, acknowledged_bytes, unsent_bytes = (
+                _TCP_INFO.unpack(information)
+            )
+            self.loss_sample = LossSample(acknowledged_bytes, retransmission_count)
             if self._initial_acknowledged_bytes is None:
                 self._initial_acknowledged_bytes = acknowledged_bytes
             delivered_bytes = acknowledged_bytes - self._initial_acknowledged_bytes
