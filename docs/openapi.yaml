@@ -293,78 +293,100 @@ components:
           - {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
           - {type: 'null'}
           default: null
-        manifest_version: {type: integer, minimum: -1, maximum: 9007199254740992, default: -1}
+          description: The job that the fields up to state_tag describe. Absent on first contact.
+        manifest_version: {type: integer, minimum: -1, maximum: 9007199254740992, default: -1, description: Highest
+            version whose manifest the client has verified.}
         pending_bytes:
           anyOf:
           - {type: integer, minimum: 0, maximum: 9007199254740992}
           - {type: 'null'}
           default: null
+          description: Bytes still to download to reach manifest_version. Absent while the model is not usable.
         loading_bytes:
           anyOf:
           - {type: integer, minimum: 0, maximum: 9007199254740992}
           - {type: 'null'}
           default: null
-        is_available: {type: boolean, default: true}
-        has_examples: {type: boolean, default: true}
+          description: The same while pending_bytes is absent. An invitation is kept only while one of them decreases.
+        is_available: {type: boolean, default: true, description: 'False gives up the invitation: the device is
+            unplugged or has no examples.'}
+        has_examples: {type: boolean, default: true, description: False if is_available is False only for lack of
+            examples in job_id. Another job may find some.}
         refusal:
           anyOf:
           - {$ref: '#/components/schemas/JobRefusal'}
           - {type: 'null'}
           default: null
-        is_credential_refused: {type: boolean, default: false}
-        is_invited: {type: boolean, default: false}
-        suspension_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
-        contributed_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+          description: Sent with is_available = False, in every check-in for as long as the cause lasts.
+        is_credential_refused: {type: boolean, default: false, description: 'The key holders answered "envelope",
+            and have accepted no update with this credential since.'}
+        is_invited: {type: boolean, default: false, description: 'The previous reply was an invitation, or the finished
+            job''s final version is not installed yet.'}
+        suspension_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0, description: The system
+            may suspend the client while its downloads continue. It stays invited for up to an hour.}
+        contributed_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0, description: Rounds
+            of this job for which the client delivered an update. Low counts are invited first.}
         budget:
           anyOf:
           - {$ref: '#/components/schemas/BudgetReport'}
           - {type: 'null'}
           default: null
+          description: In a private job.
         pace:
           anyOf:
           - {$ref: '#/components/schemas/PaceReport'}
           - {type: 'null'}
           default: null
+          description: From the running round, or else the last.
         finished_pace:
           anyOf:
           - {$ref: '#/components/schemas/PaceReport'}
           - {type: 'null'}
           default: null
+          description: The measured time of the last finished round, scaled to local_steps. Shown to the operator.
         upload_bytes_per_second:
           anyOf:
           - {type: number, minimum: 1, maximum: 1000000000000.0}
           - {type: 'null'}
           default: null
+          description: Measured from the bytes that the peer has acknowledged.
         download_bytes_per_second:
           anyOf:
           - {type: number, minimum: 1, maximum: 1000000000000.0}
           - {type: 'null'}
           default: null
-        state_tag: {type: string, maxLength: 64, default: ''}
-        wait_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
+          description: As measured.
+        state_tag: {type: string, maxLength: 64, default: '', description: state_tag of the previous reply. The
+            request is held while the tag is current.}
+        wait_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0, description: 'Longest time to
+            hold the request, capped at 25 s.'}
         attributes:
           type: object
           propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}
           additionalProperties: {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
           maxProperties: 16
           default: {}
+          description: Facts about the device, never derived from its chats. `release` is the client's version.
         task_end_seconds:
           anyOf:
           - {type: number, minimum: 0, maximum: 10000000.0}
           - {type: 'null'}
           default: null
+          description: Time from this request until the system ends the client's task, if that is known.
         declined_job_ids:
           type: array
           items: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
           maxItems: 32
           default: []
+          description: Other jobs than job_id for which a refusal, a spent budget or a lack of examples lasts.
         other_job_rounds:
           type: object
           propertyNames: {maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
           additionalProperties: {type: integer, minimum: 0, maximum: 9007199254740992}
           maxProperties: 32
           default: {}
-        format_version: {type: integer}
+          description: contributed_rounds of other jobs than job_id.
+        format_version: {type: integer, description: '5. A request with another format, or none, is never invited.'}
       required: []
     JobRefusal:
       description: Why the client cannot take part in CheckIn.job_id.
@@ -372,93 +394,118 @@ components:
       properties:
         reason:
           enum: [load_error, no_credential, policy]
-        message: {type: string, maxLength: 500, default: ''}
+          description: The model does not load, the credential is missing or expired, or the policy forbids the
+            job.
+        message: {type: string, maxLength: 500, default: '', description: Untrusted text for the operator.}
       required: [reason]
     BudgetReport:
       description: What a client tells the planner. It follows from its participation alone.
       type: object
       properties:
-        remaining_cost: {type: number, minimum: 0, maximum: 10000.0}
-        remaining_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        remaining_cost: {type: number, minimum: 0, maximum: 10000.0, description: What the client can still pay
+            in this job.}
+        remaining_rounds: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0, description: The further
+            rounds that it will pay for.}
         paid_rounds:
           type: array
           items: {type: integer, minimum: 0, maximum: 9007199254740992}
           maxItems: 2
           default: []
+          description: The latest rounds that it has paid for in this job.
         remaining_total_cost:
           anyOf:
           - {type: number, minimum: 0, maximum: 10000.0}
           - {type: 'null'}
           default: null
+          description: What its policy's max_total_epsilon leaves for all jobs. None without that limit.
       required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.
       type: object
       properties:
         round: {type: integer, minimum: 0, maximum: 9007199254740992}
-        train_seconds: {type: number, exclusiveMinimum: 0, maximum: 10000000.0}
-        delay_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
+        train_seconds: {type: number, exclusiveMinimum: 0, maximum: 10000000.0, description: 'Projected compute-path
+            time of a whole round of local_steps, with set-up and correction.'}
+        delay_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0, description: From the end of
+            a round until its update is encoded. The next round runs meanwhile.}
       required: [round, train_seconds]
     CheckInReply:
       type: object
       properties:
-        is_invited: {type: boolean}
+        is_invited: {type: boolean, description: 'True: catch up to the latest version and keep a check-in open.
+            False: close all connections.'}
         position:
           anyOf:
           - {$ref: '#/components/schemas/RecordPosition'}
           - {type: 'null'}
           default: null
-        state_tag: {type: string, default: ''}
-        retry_after_seconds: {type: number, default: 0.0}
+          description: A client ignores a reply that precedes one that it has accepted, across jobs and restarts.
+        state_tag: {type: string, default: '', description: Opaque. The next request repeats it.}
+        retry_after_seconds: {type: number, default: 0.0, description: When an uninvited client checks in again.
+            It includes jitter.}
         job:
           anyOf:
           - {$ref: '#/components/schemas/JobAnnouncement'}
           - {type: 'null'}
           default: null
+          description: Present for an invited client, and for a previously invited one when the job has finished.
         assignments:
           type: array
           items: {$ref: '#/components/schemas/Assignment'}
           default: []
+          description: All open rounds to which the client is assigned, in round order.
         aggregators:
           type: array
           items: {$ref: '#/components/schemas/AggregatorAddress'}
           default: []
+          description: If it is empty, keep the previous list.
         download_urls:
           type: array
           items: {type: string}
           default: []
+          description: Caches to prefer to the aggregators for downloads.
         cdn:
           anyOf:
           - {$ref: '#/components/schemas/CdnAccess'}
           - {type: 'null'}
           default: null
+          description: Preferred to those. It gets no token.
         next_announcement_seconds:
           anyOf:
           - {type: number}
           - {type: 'null'}
           default: null
+          description: Longest hold of the next check-in. A client suspects the server only after it.
         fleet_rates:
           anyOf:
           - {$ref: '#/components/schemas/LinkRates'}
           - {type: 'null'}
           default: null
-        stall_timeout_seconds: {type: number, default: 10.0}
-        has_leader: {type: boolean, default: true}
+          description: The median client's, from which a client estimates the rates that it has not measured.
+        stall_timeout_seconds: {type: number, default: 10.0, description: A transfer or an overdue check-in without
+            progress for this long moves to another server.}
+        has_leader: {type: boolean, default: true, description: False if the aggregator has lost contact with the
+            leader. Its lineage may then be a former one.}
         refused_digest:
           anyOf:
           - {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
           - {type: 'null'}
           default: null
-        is_refusal_deferred: {type: boolean, default: false}
+          description: The descriptor of the job that the request refuses, unless that job has ended.
+        is_refusal_deferred: {type: boolean, default: false, description: 'The request reports a spent budget, but
+            a round that the client has paid for is not committed.'}
         open_job_ids:
           type: array
           items: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
           default: []
+          description: Those of the request's job_id and other_job_rounds that have not ended. The others can be
+            deleted.
         message:
           anyOf:
           - {type: string}
           - {type: 'null'}
           default: null
+          description: 'Why the service can never invite this client: the request has another format_version.'
       required: [is_invited]
     RecordPosition:
       description: The committed record that a reply describes. (epoch, sequence) orders the replies of one lineage.
@@ -466,14 +513,17 @@ components:
       properties:
         epoch: {type: integer, minimum: 0, maximum: 9007199254740992}
         sequence: {type: integer, minimum: 0, maximum: 9007199254740992}
-        cluster_id: {type: string, maxLength: 64, default: ''}
-        lineage_id: {type: string, maxLength: 64, default: ''}
+        cluster_id: {type: string, maxLength: 64, default: '', description: Constant for a cluster. Positions of
+            different clusters are not comparable.}
+        lineage_id: {type: string, maxLength: 64, default: '', description: 'Names one history of the cluster. A
+            restore begins another, whose positions are not comparable.'}
       required: [epoch, sequence]
     JobAnnouncement:
       type: object
       properties:
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
-        descriptor_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
+        descriptor_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$', description: The blob of the
+            JobDescriptor.}
         latest_version: {type: integer}
         latest_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
         is_finished: {type: boolean, default: false}
@@ -481,45 +531,56 @@ components:
           type: array
           items: {type: string}
           default: []
+          description: Manifests after the request's manifest_version, in order. The UTF-8 bytes are what is hashed.
       required: [job_id, descriptor_digest, latest_version, latest_digest]
     Assignment:
       type: object
       properties:
         round: {type: integer}
-        block: {type: integer}
+        block: {type: integer, description: The index of the block to train.}
         base_version: {type: integer}
         base_digest: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
-        ticket: {type: string}
+        ticket: {type: string, description: Opaque. It is the Fedlap-Ticket header of this round's upload.}
         deadline_seconds:
           anyOf:
           - {type: number}
           - {type: 'null'}
           default: null
+          description: Time from this reply until the upload must be complete. If it is absent, train every step.
         transfer_seconds:
           anyOf:
           - {type: number}
           - {type: 'null'}
           default: null
+          description: A patch download and an upload that take this long together cost the client no training time.
         max_stripes:
           anyOf:
           - {type: integer}
           - {type: 'null'}
           default: null
+          description: Further stripes exceed the aggregators' disks, or too few links carry them for the minimum
+            sum size.
         step_count:
           anyOf:
           - {type: integer, minimum: 1}
           - {type: 'null'}
           default: null
+          description: The round's budget, if most clients lack the examples for local_steps.
       required: [round, block, base_version, base_digest, ticket]
     AggregatorAddress:
       type: object
       properties:
-        node_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+        node_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$', description: Enters
+            the hash that spreads the clients over the aggregators.}
         url: {type: string}
-        incarnation: {type: string}
-        is_draining: {type: boolean, default: false}
-        weight: {type: number, exclusiveMinimum: 0, default: 1.0}
-        site: {type: string, maxLength: 64, pattern: '^([a-z0-9][a-z0-9._-]*)?(?!\n)$', default: ''}
+        incarnation: {type: string, description: Changes when updates are lost. One that an absent incarnation received
+            must be sent again.}
+        is_draining: {type: boolean, default: false, description: 'Keeps the updates that it has, but takes no new
+            ones.'}
+        weight: {type: number, exclusiveMinimum: 0, default: 1.0, description: 'Its share of the clients, relative
+            to the other aggregators'' weights.'}
+        site: {type: string, maxLength: 64, pattern: '^([a-z0-9][a-z0-9._-]*)?(?!\n)$', default: '', description: A
+            client prefers the aggregators of the site that is nearest to it.}
       required: [node_id, url, incarnation]
     CdnAccess:
       description: A client's expiring right to download from the CDN.
@@ -533,7 +594,7 @@ components:
       type: object
       properties:
         upload: {type: number, minimum: 1, maximum: 1000000000000.0}
-        download: {type: number, minimum: 1, maximum: 1000000000000.0}
+        download: {type: number, minimum: 1, maximum: 1000000000000.0, description: Of patches and other files.}
       required: [upload, download]
     UploadReply:
       description: Answer (status 200) to PUT and GET on UPLOAD_PATH.
@@ -542,7 +603,8 @@ components:
         status:
           enum: [counted, invalid, partial, received, round_closed, stale]
         incarnation: {type: string}
-        offset: {type: integer, default: 0}
+        offset: {type: integer, default: 0, description: 'For "partial": the number of leading bytes that the aggregator
+            holds.'}
         held_ranges:
           type: array
           items:
@@ -554,17 +616,21 @@ components:
             - {type: integer, minimum: 0, maximum: 9007199254740992}
             items: false
           default: []
+          description: 'For "partial": the (start, stop) ranges past `offset` that it also holds, in order.'
         reason:
           anyOf:
           - {type: string}
           - {type: 'null'}
           default: null
+          description: 'For "invalid": base, size, digest, weight, values, format, envelope, repeated or budget.'
         message:
           anyOf:
           - {type: string}
           - {type: 'null'}
           default: null
-        retry_after_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0}
+        retry_after_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0, description: 'The client
+            repeats its GET after it. For "partial": above 0 while other uploads have priority. For "received":
+            above 0 while the key holders may yet refuse the update.'}
       required: [status, incarnation]
     ErrorReply:
       description: Body of every response with status 400 or above.
@@ -868,15 +934,21 @@ components:
         ring_bits:
           enum: [12, 16, 20, 24, 32]
         scale: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0}
-        max_level: {type: integer, minimum: 1, exclusiveMaximum: 16777216}
-        clip_level: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0}
+        max_level: {type: integer, minimum: 1, exclusiveMaximum: 16777216, description: Limit on the absolute value
+            of one level.}
+        clip_level: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0, description: Limit on the RMS
+            of the levels of an update with FULL_NORM_FACTOR.}
         min_stripes: {type: integer, minimum: 1, maximum: 256}
-        max_stripes: {type: integer, minimum: 1, maximum: 256}
-        max_stripe_updates: {type: integer, minimum: 2}
+        max_stripes: {type: integer, minimum: 1, maximum: 256, description: 'The job trains this many leading stripes.
+            A slow client sends fewer, down to min_stripes.'}
+        max_stripe_updates: {type: integer, minimum: 2, description: A sum of more updates could wrap.}
         min_sum_size: {type: integer, minimum: 2}
-        noise_multiplier: {type: number, minimum: 0, maximum: 10000.0}
-        rate_factor: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0}
-        vector_rate_factor: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0, default: 1.0}
+        noise_multiplier: {type: number, minimum: 0, maximum: 10000.0, description: Standard deviation of the independent
+            draws of the noise / the largest L2 norm of one update.}
+        rate_factor: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0, description: 'Factor on server_learning_rate
+            that follows from the cohort, the noise and the trained share.'}
+        vector_rate_factor: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0, default: 1.0, description: 'A
+            further factor for tensors of fewer than two dimensions, such as norm weights.'}
         guarantee:
           anyOf:
           - {$ref: '#/components/schemas/FormalGuarantee'}
@@ -885,8 +957,11 @@ components:
         evaluation_set_count:
           enum: [1, 3]
           default: 1
-        gain_clip: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0, default: 4.0}
-        operator_holds_keys: {type: boolean, default: false}
+          description: The disjoint sets of clients whose statistics are summed apart. See aggregation/evaluation.
+        gain_clip: {type: number, exclusiveMinimum: 0, maximum: 1000000000000.0, default: 4.0, description: 'Limit
+            on a client''s loss difference in a "total" evaluation, in nats.'}
+        operator_holds_keys: {type: boolean, default: false, description: Neither the masks nor the noise then protect
+            against the operator.}
       required: [envelope_key, ring_bits, scale, max_level, clip_level, min_stripes, max_stripes, max_stripe_updates,
         min_sum_size, noise_multiplier, rate_factor]
     EnvelopeKey:
@@ -894,7 +969,8 @@ components:
       type: object
       properties:
         public_key: {type: string, maxLength: 64, pattern: '^[0-9a-f]{64}$'}
-        signature: {type: string, maxLength: 128, pattern: '^[0-9a-f]{128}$'}
+        signature: {type: string, maxLength: 128, pattern: '^[0-9a-f]{128}$', description: 'By the key holders''
+            identity key, over the job id and public_key.'}
       required: [public_key, signature]
     FormalGuarantee:
       description: Clients and key holders refuse an update that would take a client's cost in `account` past epsilon.
@@ -902,27 +978,40 @@ components:
       properties:
         epsilon: {type: number, minimum: 0.01, maximum: 100.0}
         delta: {type: number, minimum: 1.0e-12, maximum: 1.0e-06, default: 1.0e-06}
-        account: {type: string, maxLength: 64, default: ''}
-        covers_origin: {type: boolean, default: true}
-        noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0}
-        statistics_share: {type: number, minimum: 0.001, maximum: 0.99, default: 0.5}
-        budget_per_round: {type: number, minimum: 1.0e-12, maximum: 10000.0, default: 1.0}
-        planned_rounds: {type: integer, minimum: 1, maximum: 1000000000, default: 1000000000}
-        spending_exponent: {type: number, minimum: 1, maximum: 100, default: 1.0}
-        mean_norm: {type: number, minimum: 0.001, maximum: 1, default: 1.0}
-        mean_rounds: {type: number, minimum: 1, maximum: 10000.0, default: 1.0}
+        account: {type: string, maxLength: 64, default: '', description: The id of the first of the jobs that continue
+            one another under a guarantee.}
+        covers_origin: {type: boolean, default: true, description: 'False if the model has training that `account`
+            does not record, so that no epsilon holds for it all.'}
+        noise_correlation: {type: number, minimum: 0, maximum: 0.99, default: 0.0, description: The share of a pass's
+            noise that the block's next pass cancels. See aggregation/privacy/noise.py.}
+        statistics_share: {type: number, minimum: 0.001, maximum: 0.99, default: 0.5, description: 'The statistics''
+            part of the cost of an update with the full norm, in a new block.'}
+        budget_per_round: {type: number, minimum: 1.0e-12, maximum: 10000.0, default: 1.0, description: A client
+            takes part in one round per this much of its budget. See aggregation/privacy/allowance.py.}
+        planned_rounds: {type: integer, minimum: 1, maximum: 1000000000, default: 1000000000, description: The plan
+            relies on the budget for this many rounds. A client spends a larger one in such parts.}
+        spending_exponent: {type: number, minimum: 1, maximum: 100, default: 1.0, description: 'With 1, all planned
+            rounds cost the same. With more, the first ones get larger norms.'}
+        mean_norm: {type: number, minimum: 0.001, maximum: 1, default: 1.0, description: 'The expected norm of an
+            update, over the largest one.'}
+        mean_rounds: {type: number, minimum: 1, maximum: 10000.0, default: 1.0, description: The expected rounds
+            of a client that takes part.}
         fleet_size: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
-        mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
+        mean_round_cost: {type: number, minimum: 0, maximum: 10000.0, default: 0.0, description: 'The plan''s estimates:
+            the clients, and their mean cost per round.'}
         remaining_epsilon:
           anyOf:
           - {type: number}
           - {type: 'null'}
           default: null
+          description: What the policy's total limit leaves to a median client that spends all that the plan allows.
         cumulative_epsilon:
           anyOf:
           - {type: number}
           - {type: 'null'}
           default: null
+          description: Under a budget period, the bound on a client's epsilon over all periods, in all jobs up to
+            this one.
       required: [epsilon]
     Comparison:
       description: What an evaluation job compares. Its version 0 is the candidate.
@@ -1448,7 +1537,8 @@ components:
       type: object
       properties:
         min_sum_size: {type: integer, minimum: 2, default: 100}
-        min_noise: {type: number, minimum: 0, maximum: 10000.0, default: 0.0}
+        min_noise: {type: number, minimum: 0, maximum: 10000.0, default: 0.0, description: Lowest noise multiplier
+            of a job.}
         allow_plain_updates: {type: boolean, default: false}
         max_epsilon:
           anyOf:
@@ -1456,22 +1546,26 @@ components:
           - enum: [inf]
           - {type: 'null'}
           default: null
+          description: Limit for a job together with the jobs that it continues. None is 8, and inf permits no noise.
         max_total_epsilon:
           anyOf:
           - {type: number, minimum: 0.01}
           - enum: [inf]
           - {type: 'null'}
           default: null
+          description: Limit over all jobs of one client. None is max_epsilon if that is stated, and otherwise inf.
         budget_period:
           anyOf:
           - enum: [day, month, quarter, week, year]
           - {type: 'null'}
           default: null
+          description: Both limits then hold for a client's chats of each period, and the total one is never inf.
         budget_start:
           anyOf:
           - {type: string, format: date}
           - {type: 'null'}
           default: null
+          description: Jobs from before budget_period count against the chats before this day. None is all chats.
       required: []
     FleetCosts:
       type: object

@@ -142,6 +142,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The promise check](promise-check.md) |
 |  | [The known faults of release 0.1.0, and the test of each](known-faults.md) |
 |  | [Auditing masked jobs](masked-audit.md) |
+|  | [A manual for a newcomer](manual.md) |
 |  | [Auditing noise and budgets without the noise's seed](noise-audit.md) |
 |  | [Partial failures, and records from many hosts](simulated-faults.md) |
 |  | [Review of dependencies and design](review.md) |

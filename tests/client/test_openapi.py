@@ -3,6 +3,8 @@
 `python -m tests.client.test_openapi` writes the schemas of docs/openapi.yaml from the types.
 """
 
+import ast
+import itertools
 import re
 import textwrap
 from pathlib import Path
@@ -11,7 +13,7 @@ from typing import Any
 import msgspec
 import yaml
 
-from fedlap.protocol import device_messages, operator_messages
+from fedlap.protocol import cdn, device_messages, operator_messages, privacy
 from fedlap.protocol.device_messages import CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import ErrorReply
 from fedlap.protocol.fleet_messages import EligibleClients
@@ -40,6 +42,17 @@ def remove_prose(value: Any) -> Any:
     return [remove_prose(item) for item in value] if isinstance(value, list | tuple) else value
 
 
+def add_field_descriptions(schemas: dict[str, Any]) -> None:
+    """Copy the docstring that follows each field of a client's message types."""
+    for module in (device_messages, privacy, cdn):
+        for node in ast.parse(Path(module.__file__).read_text()).body:
+            if isinstance(node, ast.ClassDef) and "properties" in schemas.get(node.name, ()):
+                for field, following in itertools.pairwise(node.body):
+                    if isinstance(field, ast.AnnAssign) and isinstance(following, ast.Expr):
+                        description = " ".join(following.value.value.split())
+                        schemas[node.name]["properties"][field.target.id]["description"] = description
+
+
 def create_schemas() -> dict[str, Any]:
     _, schemas = msgspec.json.schema_components(
         (*WIRE_TYPES, JobDescriptor, Manifest, *JOB_API_TYPES), ref_template="#/components/schemas/{name}"
@@ -51,7 +64,9 @@ def create_schemas() -> dict[str, Any]:
     # Aggregators read it before they decode a CheckIn, and it has no default on the wire.
     schemas["CheckIn"]["properties"]["format_version"] = {"type": "integer"}
     del schemas["ReceivedSubmission"]["properties"]["job_id"]["default"]
-    return msgspec.json.decode(msgspec.json.encode(schemas))
+    schemas = msgspec.json.decode(msgspec.json.encode(schemas))
+    add_field_descriptions(schemas)
+    return schemas
 
 
 def write_schemas() -> None:
@@ -76,11 +91,16 @@ def test_openapi_matches_the_message_types_and_paths() -> None:
         assert name in document["components"][section]
 
 
-def test_protocol_page_names_every_field() -> None:
+def test_every_field_is_described_in_the_openapi_file_or_named_on_the_protocol_page() -> None:
     text = (DOCS_DIRECTORY / "protocol.md").read_text()
-    _, schemas = msgspec.json.schema_components(WIRE_TYPES)
-    fields = {field for schema in schemas.values() for field in schema["properties"]}
-    assert {field for field in fields if not re.search(f'[`"]{field}[`"]', text)} == set()
+    schemas = msgspec.yaml.decode((DOCS_DIRECTORY / "openapi.yaml").read_text())["components"]["schemas"]
+    fields = {
+        field
+        for name in msgspec.json.schema_components(WIRE_TYPES)[1]
+        for field, schema in schemas[name]["properties"].items()
+        if "description" not in schema
+    }
+    assert {field for field in fields if not re.search(f'[`".]{field}[`"]', text)} == set()
 
 
 if __name__ == "__main__":

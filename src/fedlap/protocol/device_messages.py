@@ -67,13 +67,13 @@ class JobRefusal(Message, frozen=True):
 
 class CheckIn(Message, frozen=True):
     job_id: Identifier | None = None
-    """The job that the fields up to state_tag describe. None on first contact."""
+    """The job that the fields up to state_tag describe. Absent on first contact."""
     manifest_version: Annotated[int, msgspec.Meta(ge=-1, le=2**53)] = -1
     """Highest version whose manifest the client has verified."""
     pending_bytes: Count | None = None
-    """Bytes still to download to reach manifest_version. None while the model is not usable."""
+    """Bytes still to download to reach manifest_version. Absent while the model is not usable."""
     loading_bytes: Count | None = None
-    """The same while pending_bytes is None. An invitation is kept only while one of them decreases."""
+    """The same while pending_bytes is absent. An invitation is kept only while one of them decreases."""
     is_available: bool = True
     """False gives up the invitation: the device is unplugged or has no examples."""
     has_examples: bool = True
@@ -83,33 +83,38 @@ class CheckIn(Message, frozen=True):
     is_credential_refused: bool = False
     """The key holders answered "envelope", and have accepted no update with this credential since."""
     is_invited: bool = False
-    """The previous reply was an invitation, so the client is told of the job's end."""
+    """The previous reply was an invitation, or the finished job's final version is not installed yet."""
     suspension_seconds: Seconds = 0.0
-    """The system is suspending the client while its downloads continue. It expects to be back by then."""
+    """The system may suspend the client while its downloads continue. It stays invited for up to an hour."""
     contributed_rounds: Count = 0
-    """Rounds of this job for which the client delivered an update."""
+    """Rounds of this job for which the client delivered an update. Low counts are invited first."""
     budget: BudgetReport | None = None
-    """In a job with a guarantee."""
+    """In a private job."""
     pace: PaceReport | None = None
+    """From the running round, or else the last."""
     finished_pace: PaceReport | None = None
     """The measured time of the last finished round, scaled to local_steps. Shown to the operator."""
     upload_bytes_per_second: _ByteRate | None = None
+    """Measured from the bytes that the peer has acknowledged."""
     download_bytes_per_second: _ByteRate | None = None
+    """As measured."""
     state_tag: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """state_tag of the previous reply. The request is held while the tag is current."""
     wait_seconds: Seconds = 0.0
-    """Longest time to hold the request, capped at MAX_WAIT_SECONDS."""
+    """Longest time to hold the request, capped at 25 s."""
     attributes: Attributes = msgspec.field(default_factory=dict)
+    """Facts about the device, never derived from its chats. `release` is the client's version."""
     task_end_seconds: Seconds | None = None
-    """Time from this request until the system ends the client's task. None if that is unknown."""
+    """Time from this request until the system ends the client's task, if that is known."""
     declined_job_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_OTHER_JOB_COUNT)] = ()
     """Other jobs than job_id for which a refusal, a spent budget or a lack of examples lasts."""
     other_job_rounds: Annotated[dict[Identifier, Count], msgspec.Meta(max_length=MAX_OTHER_JOB_COUNT)] = (
         msgspec.field(default_factory=dict)
     )
     """contributed_rounds of other jobs than job_id."""
+    # A value from a factory is always encoded.
     format_version: int = msgspec.field(default_factory=lambda: FORMAT_VERSION)
-    """A value from a factory is always encoded. A request without it has an earlier format."""
+    """5. A request with another format, or none, is never invited."""
 
     @property
     def is_job_declined(self) -> bool:
@@ -137,11 +142,13 @@ class CheckIn(Message, frozen=True):
 class Assignment(Message, frozen=True):
     round: int
     block: int
+    """The index of the block to train."""
     base_version: int
     base_digest: Digest
     ticket: str
+    """Opaque. It is the Fedlap-Ticket header of this round's upload."""
     deadline_seconds: float | None = None
-    """Time from this reply until the upload must be complete. None: not yet set, so train every step."""
+    """Time from this reply until the upload must be complete. If it is absent, train every step."""
     transfer_seconds: float | None = None
     """A patch download and an upload that take this long together cost the client no training time."""
     max_stripes: int | None = None
@@ -152,6 +159,7 @@ class Assignment(Message, frozen=True):
 
 class AggregatorAddress(Message, frozen=True):
     node_id: Identifier
+    """Enters the hash that spreads the clients over the aggregators."""
     url: str
     incarnation: str
     """Changes when updates are lost. One that an absent incarnation received must be sent again."""
@@ -166,6 +174,7 @@ class AggregatorAddress(Message, frozen=True):
 class JobAnnouncement(Message, frozen=True):
     job_id: Identifier
     descriptor_digest: Digest
+    """The blob of the JobDescriptor."""
     latest_version: int
     latest_digest: Digest
     is_finished: bool = False
@@ -193,6 +202,7 @@ class LinkRates(Message, frozen=True):
 
     upload: _ByteRate
     download: _ByteRate
+    """Of patches and other files."""
 
 
 class CheckInReply(Message, frozen=True):
@@ -201,6 +211,7 @@ class CheckInReply(Message, frozen=True):
     position: RecordPosition | None = None
     """A client ignores a reply that precedes one that it has accepted, across jobs and restarts."""
     state_tag: str = ""
+    """Opaque. The next request repeats it."""
     retry_after_seconds: float = 0.0
     """When an uninvited client checks in again. It includes jitter."""
     job: JobAnnouncement | None = None
@@ -208,6 +219,7 @@ class CheckInReply(Message, frozen=True):
     assignments: tuple[Assignment, ...] = ()
     """All open rounds to which the client is assigned, in round order."""
     aggregators: tuple[AggregatorAddress, ...] = ()
+    """If it is empty, keep the previous list."""
     download_urls: tuple[str, ...] = ()
     """Caches to prefer to the aggregators for downloads."""
     cdn: CdnAccess | None = None

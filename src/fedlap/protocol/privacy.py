@@ -144,6 +144,7 @@ class BudgetReport(Message, frozen=True):
     """What a client tells the planner. It follows from its participation alone."""
 
     remaining_cost: _Cost
+    """What the client can still pay in this job."""
     remaining_rounds: Count = 0
     """The further rounds that it will pay for."""
     paid_rounds: Annotated[tuple[Count, ...], msgspec.Meta(max_length=REPORTED_ROUND_COUNT)] = ()
