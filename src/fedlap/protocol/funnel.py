@@ -79,7 +79,7 @@ class FunnelStage(ClientCount, frozen=True):
 class Funnel(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     latest_version: int
-    """The stage "counted" has its contributors."""
+    """The stage "counted" has its contributors, except those that have failed since in a running job."""
     by: str
     values: tuple[str, ...]
     """Untrusted: the values of the attribute `by` that have the most faults, and then the most clients."""

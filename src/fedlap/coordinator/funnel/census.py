@@ -41,7 +41,8 @@ def classify_known_clients(
     if runner is not None:
         is_estimate = runner.outcomes.is_estimate
         for client, code in runner.outcomes.classify_clients(runner.member_ids):
-            if code == COUNTED or (runner.is_running and client.client_id not in entries):
+            is_current = client.client_id not in entries if runner.is_running else code == COUNTED
+            if is_current:
                 entries[client.client_id] = CensusEntry(code, "", client.report.attributes, 1, is_estimate)
     return entries
 
