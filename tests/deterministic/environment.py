@@ -15,6 +15,7 @@ from unittest import mock
 
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.transport import file_response, request_body
+from fedlap.transport.tls import connection as tls_connection
 from fedlap.transport.tls.listener import listen_tls
 from tests.deterministic.entropy import create_entropy_replacements
 from tests.deterministic.hosts import get_current_process
@@ -94,7 +95,7 @@ def replace_environment(network, seed):
     # The TLS listener moves large bodies between its sockets and files itself.
     function_replacements = {
         listen_tls: network.listen,
-        request_body.get_connection: get_connection,
+        tls_connection.get_connection: get_connection,
         request_body.receive_body: request_body._receive_from_parser,
         file_response._send_range: send_range,
         compile_kernels: lambda: None,

@@ -8,8 +8,8 @@ from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError, Unconfi
 from fedlap.protocol.operator_messages import HEALTH_FALLBACK_QUERY
 from fedlap.security.roles import NODE_ROLES, Role
 from fedlap.security.tokens import Identity, RejectedTokenError, TokenVerifier
-from fedlap.transport.request_body import get_connection
 from fedlap.transport.request_pacer import RequestPacer
+from fedlap.transport.tls.connection import get_connection
 
 PUBLIC = None
 """The `roles` of a route that needs no token."""

@@ -7,7 +7,7 @@ from pathlib import Path
 from aiohttp import ETag, web
 
 from fedlap.protocol.errors import NotFoundError
-from fedlap.transport.request_body import get_connection
+from fedlap.transport.tls.connection import get_connection
 from fedlap.transport.tls.transfers import FileTransmission
 
 

@@ -7,18 +7,12 @@ from aiohttp import web
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.transport.tls import transfers
-from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS, TlsConnection
+from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS, TlsConnection, get_connection
 
 Consumer = Callable[[memoryview], None]
 
 _FILLER = bytes(2**18)
 _FILLERS_PER_CALLBACK = 32
-
-
-def get_connection(request: web.Request) -> TlsConnection:
-    if not isinstance(request.transport, TlsConnection):
-        raise ConnectionResetError("the connection is closed")
-    return request.transport
 
 
 async def receive_body(request: web.Request, max_size_bytes: int, consume: Consumer) -> None:

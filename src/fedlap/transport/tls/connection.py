@@ -8,6 +8,7 @@ import socket
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any, Protocol
 
+from aiohttp import web
 from OpenSSL import SSL
 
 from fedlap.transport.tls.session import RECORD_SIZE_BYTES, TlsSession
@@ -309,3 +310,9 @@ class TlsConnection(asyncio.Transport):
         protocol, self._protocol = self._protocol, None
         if protocol is not None:
             protocol.connection_lost(None)
+
+
+def get_connection(request: web.Request) -> TlsConnection:
+    if not isinstance(request.transport, TlsConnection):
+        raise ConnectionResetError("the connection is closed")
+    return request.transport
