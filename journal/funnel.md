@@ -21,6 +21,19 @@ The samples live on the aggregators too, so a new leader has them after one exch
 The leader infers a crash or a hang from missing check-ins and updates. A client could name its exception, but whether and which one occurs can depend on a chat.
 No code says more than participation, which lies outside epsilon anyway.
 
+## Cost
+
+CPU time on one core, best and worst of five, with a sample of a million clients of which a tenth report a failure:
+
+| Work | 3,000 invited clients | 30,000 |
+|---|---|---|
+| Each refresh of their readiness | 0.07 to 0.11 ms | 0.8 to 3 ms |
+| Each commit | 1.6 to 1.9 ms | 57 to 89 ms |
+| One job's status | 3 to 10 ms | 45 to 307 ms |
+| One funnel | 7 to 11 ms | 52 to 63 ms |
+
+An aggregator sends the leader the contacts of sampled clients only: 1,947 of a million.
+
 ## Limits
 
 - A reported failure counts until the job hears a success, also while the client is offline.
@@ -30,6 +43,7 @@ No code says more than participation, which lies outside epsilon anyway.
 
 ## Wrong guesses
 
+- At first "counted" outranked every failure. A blocked job then hid the refusals of its last contributors for ever, which two older tests showed.
 - A test gave a client another's credential and expected a refusal. It was counted, as intended: the key holders know a client only by its credential, never by the operator's name for it.
   They count and charge each credential once, whoever holds it, and the holder's own ledger still limits its chats. The test now damages the signature.
 - A single coordinator seemed to lose its own lease of revocations. That happens only on the virtual clock, where a local renewal takes no time and so equals the previous one.

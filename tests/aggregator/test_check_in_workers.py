@@ -62,6 +62,19 @@ async def test_worker_answers_and_refuses_like_the_event_loop(leader, monkeypatc
     assert decode_message(reply[1], CheckInReply).is_invited
 
 
+@pytest.mark.parametrize("is_idle", [True, False])
+async def test_the_leader_learns_of_a_rejected_token_only_if_its_signature_is_valid(leader, is_idle):
+    issue_token = load_authority(leader.directory).create_token_issuer().issue_token
+    for role, name, suffix in (("device", "expired", ""), ("device", "forged", "A"), ("viewer", "user", "")):
+        token = issue_token(role, name, lifetime_seconds=-1) + suffix
+        assert (await post_check_in(leader, token, is_idle=is_idle))[:2] == (is_idle, 401)
+    contacts = (await exchange_reports(leader)).contacts
+    assert {item.client_id: item.rejection for item in contacts} == {
+        "member": None,
+        "expired": "token_expired",
+    }
+
+
 async def test_worker_joins_the_parts_of_a_request_and_refuses_other_requests(leader):
     http, url, body = leader.get_device("member"), yarl.URL(leader.urls[0]), encode_message(CheckIn())
     header = f"POST {CHECK_IN_PATH} HTTP/1.1\r\nauthorization: Bearer {http.get_token(url)}\r\n".encode()

@@ -5,11 +5,13 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.cli.display import format_status
-from fedlap.coordinator.funnel.census import classify_known_clients
-from fedlap.coordinator.funnel.summary import summarise_failures
+from fedlap.cli.fleet import format_funnel
+from fedlap.coordinator.funnel.census import classify_fleet, classify_known_clients
+from fedlap.coordinator.funnel.summary import create_funnel, summarise_failures
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
 from fedlap.protocol.operator_messages import JobStatus, RefusalSummary
+from fedlap.protocol.privacy import BudgetReport
 from fedlap.protocol.statistics import JobQuality
 from tests.coordinator.jobs import create_job, create_summary
 
@@ -91,3 +93,36 @@ def test_many_distinct_messages_give_a_bounded_summary_that_counts_every_client(
     first, *others = summarise_refusals(fleet)
     assert first == RefusalSummary("load_error", 95, "other causes")
     assert [summary.client_count for summary in others] == [1] * 5
+
+
+def create_large_funnel(get_check_in, client_count=40_000):
+    fleet = FleetSample()
+    record_reports(fleet, (ClientReport(str(index), get_check_in(index)) for index in range(client_count)))
+    job = create_job(eligibility={"locale": ("de",)})[1]
+    entries = classify_fleet(replace(job, phase="running"), fleet, None, lambda client_id: None, 0.0)
+    assert len(entries) < 4000
+    return create_funnel("job", 0, entries, 2 * client_count, "release")
+
+
+def test_a_large_fleet_has_estimates_and_a_rare_failure_is_exact_in_the_first_column():
+    def get_check_in(index):
+        attributes = {"release": "1.1" if index < 7 else "1.0", "locale": "fr" if index % 4 == 3 else "de"}
+        refusal = JobRefusal("load_error", "no model") if index < 7 else None
+        budget = BudgetReport(0.0) if index % 4 == 1 else None
+        return CheckIn("job", refusal=refusal, budget=budget, attributes=attributes)
+
+    funnel = create_large_funnel(get_check_in)
+
+    losses = {loss.reason_code: loss for stage in funnel.stages for loss in stage.losses}
+    assert funnel.values == ("1.1", "1.0") and funnel.stages[0].count == 80_000
+    rare_loss = losses.pop("load_error")
+    assert (rare_loss.by_value, rare_loss.is_estimate) == ({"1.1": 7, "1.0": 0}, False)
+    expected_counts = {
+        "not_seen": 40_000,
+        "ineligible": 10_000,
+        "budget_spent": 10_000,
+        "not_invited": 20_000,
+    }
+    assert {code: loss.count for code, loss in losses.items()} == pytest.approx(expected_counts, rel=0.15)
+    assert all(loss.is_estimate for loss in losses.values())
+    assert "~" in format_funnel(funnel) and "7: no model" in format_funnel(funnel)
