@@ -217,6 +217,20 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/EligibleClients"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /operator/v1/budgets:
+    get:
+      operationId: getBudgets
+      summary: Get what is left of the clients' privacy budgets
+      tags: [jobs]
+      security: [userToken: []]
+      parameters:
+        - {name: period, in: query, schema: {type: array, items: {type: string}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Budgets"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /operator/v1/policy:
     post:
       operationId: getPolicy
@@ -1446,6 +1460,40 @@ components:
           maxItems: 64
           default: []
       required: []
+    Budgets:
+      type: object
+      properties:
+        total_epsilon:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+        budget_period:
+          anyOf:
+          - enum: [day, month, quarter, week, year]
+          - {type: 'null'}
+        client_count: {type: integer}
+        remaining:
+          type: array
+          items: {$ref: '#/components/schemas/RemainingBudget'}
+          default: []
+        cumulative_epsilon:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
+      required: [total_epsilon, budget_period, client_count]
+    RemainingBudget:
+      description: Jobs that have not ended count with what they reserve.
+      type: object
+      properties:
+        period:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+        charged_count: {type: integer}
+        median_epsilon: {type: number}
+        min_epsilon: {type: number}
+      required: [period, charged_count, median_epsilon, min_epsilon]
     EligibleClients:
       type: object
       properties:

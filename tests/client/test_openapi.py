@@ -14,6 +14,7 @@ import msgspec
 import yaml
 
 from fedlap.protocol import cdn, device_messages, operator_messages, privacy
+from fedlap.protocol.budget_messages import BUDGETS_PATH, Budgets
 from fedlap.protocol.device_messages import CheckIn, CheckInReply, UploadReply
 from fedlap.protocol.errors import ErrorReply
 from fedlap.protocol.fleet_messages import EligibleClients
@@ -30,6 +31,7 @@ JOB_API_TYPES = (
     operator_messages.CommandCount,
     operator_messages.EligibilityQuery,
     operator_messages.PolicyQuery,
+    Budgets,
     EligibleClients,
     Funnel,
     PolicyReply,
@@ -83,7 +85,7 @@ def test_openapi_matches_the_message_types_and_paths() -> None:
     device_paths = {path for path in document["paths"] if not path.startswith("/operator/")}
     assert device_paths == {value for name, value in constants.items() if name.endswith("_PATH")}
     assert all(
-        path in (*vars(operator_messages).values(), FUNNEL_PATH)
+        path in (*vars(operator_messages).values(), BUDGETS_PATH, FUNNEL_PATH)
         for path in document["paths"].keys() - device_paths
     )
     assert all(value in text for name, value in constants.items() if name.endswith("_HEADER"))

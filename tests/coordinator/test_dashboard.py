@@ -9,13 +9,19 @@ import tempfile
 from importlib import metadata
 from pathlib import Path
 
+import pytest
 from playwright.async_api import async_playwright, expect
 
 from fedlap.client.trainer import ModelLoadError
+from fedlap.operations import evaluate_on_clients
 from fedlap.operations.cluster.diagnosis import diagnose_cluster
 from fedlap.operations.cluster.provisioning import create_access_profile
+from fedlap.protocol.budget_messages import RemainingBudget
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
+from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
+from tests.coordinator.test_evaluation_jobs import run_command, run_fleet
 from tests.coordinator.test_reported_losses import ScriptedTrainer
 from tests.coordinator.test_service import DivergingTrainer
 from tests.support.cluster import run_cluster
@@ -260,3 +266,37 @@ async def test_a_member_that_stops_reporting_a_high_held_out_loss_is_no_improvem
             answer = page.locator("#quality-answer")
             await expect(answer).to_contain_text("No clear change")
             await expect(answer).to_contain_text("Version 28 gains +0.000")
+
+
+async def test_the_page_and_the_command_show_budgets_eligibility_and_an_evaluation(tmp_path):
+    class PeriodTrainer(TinyTrainer):
+        def select_periods(self, periods):
+            pass
+
+    policy = PrivacyPolicy(min_sum_size=2, budget_period="month")
+    fields = {"periods": ("2025-02",), "privacy_epsilon": 4.0, "eligibility": {"locale": "de"}, "priority": 2}
+    spec = JobSpec(rounds=3, clients_per_round=2, local_steps=4, **fields)
+    async with run_fleet(tmp_path, ["de", "de", "fr"], spec, PeriodTrainer, policy=policy) as operator:
+        (evaluation,) = await evaluate_on_clients(operator, "first@0", "first", eligibility={"locale": "de"})
+        used, unused = (await operator.get_budgets()).remaining
+        assert unused == RemainingBudget("undated", 0, 8.0, 8.0)
+        assert (used.period, used.charged_count) == ("2025-02", 2) and 6 < used.min_epsilon < 7.5
+        output = (await run_command(tmp_path, "budget", "show", "2025-02")).stdout
+        assert "epsilon 8 for the chats of each month" in output and f"{used.min_epsilon:.2f}" in output
+        with pytest.raises(InvalidInputError, match="the month 2025-13 does not exist"):
+            await operator.get_budgets(["2025-13"])
+
+        profile = create_access_profile(tmp_path, "viewer", "alice")
+        async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
+            await sign_in(page, profile.token)
+            await expect(page.locator("#budgets td:last-child")).to_have_text(
+                [f"{used.min_epsilon:.2f}", "8.00"]
+            )
+            await expect(page.locator("#job-title")).to_contain_text(evaluation.job_id)
+            await expect(page.locator("#charts")).to_be_hidden()
+            await page.select_option("#job-picker", "first")
+            await expect(page.locator("#settings")).to_have_text('Eligibility: locale = "de". Priority: 2.')
+            await expect(page.locator("svg").first).to_be_visible()
+            await page.select_option("#funnel-attribute", "locale")
+            cells = page.locator("#funnel tr", has_text="ineligible").locator("td")
+            await expect(cells).to_contain_text(["ineligible", "1", "0", "1", 'not locale = "de"'])

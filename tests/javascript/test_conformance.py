@@ -123,6 +123,7 @@ async def test_every_operation_of_the_job_api_conforms(tmp_path):
                 ("GET", "jobs/tiny", {}),
                 ("GET", "funnels/next", {"params": {"by": "locale"}}),
                 ("GET", "commands", {}),
+                ("GET", "budgets", {}),
                 ("POST", "jobs/next/cancel", {"params": {"command_id": "a"}}),
                 ("POST", "eligible-clients", {"json": {"eligibility": {"release": {"min": "0.1"}}}}),
                 ("POST", "policy", {"json": {"account": "tiny"}}),

@@ -7,7 +7,6 @@ from collections.abc import Iterable, Iterator, Sequence
 import rich.progress
 from rich.console import Console
 
-from fedlap.protocol.eligibility import describe_eligibility
 from fedlap.protocol.fleet_messages import EligibleClients
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.operator_messages import JobStatus, LossDetail, RoundSummary
@@ -124,10 +123,7 @@ def format_status(status: JobStatus) -> str:
     lines = [format_headline(status), f"Privacy: {escape_text(status.privacy)}"]
     if status.phase != "finished":  # A finished job's reason has them.
         lines += [f"Evaluation: {clause}" for clause in status.quality.list_clauses()]
-    if status.spec.eligibility:
-        lines.append(f"Eligibility: {escape_text(describe_eligibility(status.spec.eligibility))}")
-    if status.spec.priority != 1:
-        lines.append(f"Priority: {status.spec.priority:g}")
+    lines += map(escape_text, status.describe_targeting())
     if status.submitter:
         lines.append(f"Submitted by: {status.submitter}")
     if status.manifest_digests:

@@ -31,8 +31,6 @@ from .exports.gguf_export import apply_delta as apply_delta
 from .exports.gguf_export import export_gguf as export_gguf
 from .exports.verification import Verification as Verification
 from .exports.verification import verify_export as verify_export
-from .job_control.budgets import RemainingBudget as RemainingBudget
-from .job_control.budgets import get_budgets as get_budgets
 from .job_control.evaluations import GroupEvaluation as GroupEvaluation
 from .job_control.evaluations import evaluate_on_clients as evaluate_on_clients
 from .job_control.job_file import validate_job_file as validate_job_file

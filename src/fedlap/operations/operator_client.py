@@ -24,6 +24,7 @@ from fedlap.protocol.accountability import (
     SignatureReply,
 )
 from fedlap.protocol.attributes import RELEASE_ATTRIBUTE, validate_attribute_name
+from fedlap.protocol.budget_messages import BUDGETS_PATH, Budgets
 from fedlap.protocol.cdn import CDN_COMMAND_PATH, CdnCommand, CdnReply, CdnSettings
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import (
@@ -167,6 +168,11 @@ class OperatorClient:
         """Return the policy, the eligible clients' costs in `account`, and whether they cover `origin_id`."""
         query = api.PolicyQuery(eligibility or {}, account, origin_id, periods)
         return await self._call_leader("POST", api.POLICY_PATH, query, PolicyReply)
+
+    async def get_budgets(self, periods: Sequence[str] = ()) -> Budgets:
+        """Return what is left of `periods`, or by default of the latest ones that jobs have named."""
+        query = urlencode({"period": periods}, doseq=True)
+        return await self._call_leader("GET", f"{BUDGETS_PATH}?{query}", None, Budgets)
 
     async def check_submission(self, submission: api.JobSubmission) -> api.SubmissionCheck:
         return await self._call_leader("POST", api.SUBMISSION_CHECK_PATH, submission, api.SubmissionCheck)

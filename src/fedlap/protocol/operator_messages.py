@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedlap.protocol.eligibility import Eligibility
+from fedlap.protocol.eligibility import Eligibility, describe_eligibility
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.funnel import describe_loss
@@ -251,6 +251,13 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
     awaited_job_ids: tuple[str, ...] = ()
     """The job stays queued until these have ended."""
+
+    def describe_targeting(self) -> list[str]:
+        """Return a line each for the eligibility and the priority, unless they have their defaults."""
+        lines = (
+            [f"Eligibility: {describe_eligibility(self.spec.eligibility)}"] if self.spec.eligibility else []
+        )
+        return lines + [f"Priority: {self.spec.priority:g}"] * (self.spec.priority != 1)
 
 
 class JobList(Message, frozen=True):

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.planning_inputs import explain_lost_budget, fetch_eligible_clients, fetch_policy
@@ -30,6 +31,8 @@ from fedlap.protocol.accountability import (
     SignatureReply,
 )
 from fedlap.protocol.attributes import RELEASE_ATTRIBUTE
+from fedlap.protocol.budget_messages import BUDGETS_PATH
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
 from fedlap.protocol.funnel import FUNNEL_PATH
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
@@ -65,6 +68,7 @@ class OperatorApi:
             web.get(api.OPERATOR_BLOB_PATH, self._send_blob, roles=USER_ROLES),
             web.get(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
             web.post(api.POLICY_PATH, self._get_policy, roles=USER_ROLES),
+            web.get(BUDGETS_PATH, self._get_budgets, roles=USER_ROLES),
             web.post(api.ELIGIBLE_CLIENTS_PATH, self._count_eligible_clients, roles=USER_ROLES),
             web.get(api.COMMANDS_PATH, self._count_commands, roles=USER_ROLES),
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
@@ -119,6 +123,11 @@ class OperatorApi:
         return create_response(
             await fetch_policy(leader, query.account, query.origin, query.eligibility, query.periods)
         )
+
+    async def _get_budgets(self, request: web.Request) -> web.Response:
+        fields = encode_message({"periods": request.query.getall("period", [])})
+        periods = decode_message(fields, api.PolicyQuery).periods
+        return create_response(await fetch_budgets(await self._confirm_leader(), periods))
 
     async def _count_eligible_clients(self, request: web.Request) -> web.Response:
         query = await read_message(request, api.EligibilityQuery, _MAX_QUERY_SIZE_BYTES)

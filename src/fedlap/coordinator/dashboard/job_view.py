@@ -49,6 +49,8 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     phase: JobPhase
     submitter: str | None
     reason: str
+    settings: str
+    """The eligibility and the priority, unless they have their defaults."""
     needs_attention: bool
     is_masked: bool
     is_halted: bool = False
@@ -79,6 +81,7 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         phase=job.phase,
         submitter=job.submitter,
         reason=job.reason,
+        settings=" ".join(f"{line}." for line in job.describe_targeting()),
         needs_attention=end.level == "warning" or job.reason_code in DIVERGENCE_CODES,
         is_masked=job.privacy != PLAIN_PRIVACY,
         latest_version=job.latest_version,
@@ -92,7 +95,7 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         },
         refusals=[refusal.describe_refusal() for refusal in job.client_refusals],
         plan_reasons=job.plan_reasons,
-        charts=_create_charts(job.history, periods, rounds_per_point),
+        charts=_create_charts(job.history, periods, rounds_per_point) if job.spec.kind == "training" else {},
         rounds_per_point=rounds_per_point,
         loss_note=_describe_loss_noise(job.history),
     )

@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fedlap.coordinator.clock import get_time
+from fedlap.coordinator.dashboard.budgets import BudgetCache, BudgetView
 from fedlap.coordinator.dashboard.job_view import (
     JobView,
     apply_cluster_problems,
@@ -60,6 +61,8 @@ class JobsOverview(msgspec.Struct, frozen=True):
     selected: JobView | None
     """The requested job if it exists, or else the oldest that runs or is paused, or the last that ran."""
     funnel: Funnel | None = None
+    budgets: BudgetView | None = None
+    """None until the key holders have answered."""
 
 
 class Overview(msgspec.Struct, frozen=True, kw_only=True):
@@ -79,6 +82,7 @@ class OverviewApi:
     def __init__(self, node: NodeContext, require_leader: Callable[[], Leader]) -> None:
         self._node = node
         self._require_leader = require_leader
+        self._budgets = BudgetCache()
         self._urls = {peer.node_id: peer.url for peer in node.config.coordinators}
         route = web.get(OVERVIEW_PATH, self._get_overview, roles=USER_ROLES, has_health_fallback=True)
         self._get_authorised_overview = protect_route(route, node.verifier).handler
@@ -158,5 +162,6 @@ class OverviewApi:
                 ],
                 None if job is None else create_job_view(leader.describe_job(job), now),
                 None if job is None else await leader.fetch_funnel(job.job_id, by),
+                self._budgets.get_view(leader),
             )
         )

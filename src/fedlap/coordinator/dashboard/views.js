@@ -127,6 +127,7 @@ function renderJob(job, isLive) {
   ]);
   Object.assign(getElement("progress-bar"), { max: job.round_count, value: job.latest_version });
   renderChildren("reason", isLive ? [job.reason] : []);
+  renderChildren("settings", job.settings ? [job.settings] : []);
   renderChildren("refusals", job.refusals.map((text) => createElement("p", { className: "banner warning" }, text)));
   renderChildren("plan-reasons", job.plan_reasons.map((text) => createElement("li", {}, text)));
   renderChildren("loss-note", [job.loss_note]);
@@ -139,6 +140,7 @@ function renderJob(job, isLive) {
     const paragraph = createElement("p", {}, text.replace(/(\d) (?=(s|min|h|d)\b)/g, "$1\u00a0"));
     renderChildren(`${name}-answer`, [createElement("b", { className: level }, headline), paragraph]);
   }
+  getElement("charts").hidden = !Object.keys(job.charts).length;
   for (const [name, series] of Object.entries(job.charts)) {
     const xLabel = job.rounds_per_point > 1 ? `round (means of ${job.rounds_per_point})` : "round";
     renderOnChange(`${name}-chart`, series, (container) =>
@@ -152,6 +154,14 @@ function renderFunnel(funnel, selectedName) {
   renderChildren("funnel-attribute", [...names].map((name) => createElement("option", {}, name)));
   if (getElement("funnel-attribute").value !== selectedName) getElement("funnel-attribute").value = selectedName;
   renderChildren("funnel", createFunnelRows(funnel));
+}
+
+function renderBudgets(budgets) {
+  getElement("budget-section").hidden = !budgets;
+  if (!budgets) return;
+  renderChildren("budget-summary", [budgets.summary]);
+  const createRow = (cells, index) => createElement("tr", {}, ...cells.map((text) => createElement(index ? "td" : "th", {}, text)));
+  renderChildren("budgets", budgets.rows.map(createRow));
 }
 
 export function clearPage() {
@@ -168,6 +178,7 @@ export function renderPage(connection) {
   const notices = connection.overview ? listJobNotices(connection, isShown) : [];
   getElement("job-notice").hidden = !notices.length;
   renderChildren("job-notice", [createElement("p", {}, ...notices)]);
+  renderBudgets(hasLiveJobs ? jobs?.budgets : null);
   getElement("job").hidden = !isShown;
   if (isShown) renderJob(jobs.selected, hasLiveJobs);
   if (isShown && jobs.funnel) renderFunnel(jobs.funnel, connection.funnelAttribute);

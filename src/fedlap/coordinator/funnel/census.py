@@ -56,7 +56,7 @@ def classify_fleet(
 ) -> list[CensusEntry]:
     """`find_job_id` returns the job that a client serves."""
     eligibility = job.spec.eligibility
-    condition_texts = {name: describe_condition(name, item) for name, item in eligibility.items()}
+    condition_texts = {name: f"not {describe_condition(name, item)}" for name, item in eligibility.items()}
     min_task_seconds = ((runner.scheduler.invitations.min_task_end if runner else None) or now) - now
 
     def classify_client(client: SampledClient) -> tuple[str, str]:

@@ -15,6 +15,7 @@ from fedlap.protocol.job import JobSpec, WrittenJobSpec
 from fedlap.protocol.operator_messages import JobStatus, JobSubmission
 from fedlap.protocol.statistics import ComparisonResult
 from fedlap.protocol.validation import explain_error
+from fedlap.protocol.wording import format_count
 
 DEFAULT_CLIENT_COUNT = 2000
 MAX_GROUP_COUNT = 16
@@ -101,9 +102,8 @@ async def _plan_groups(
         eligibility = spec.eligibility | ({} if by is None or value is None else {by: value})
         count = (await client.count_eligible_clients(eligibility)).checked_in_count
         if count < min_sum_size:
-            reason = (
-                f"not evaluated: its {count:,} clients are below the minimum sum size of {min_sum_size:,}"
-            )
+            size = format_count(count, "client")
+            reason = f"not evaluated: it has {size}, below the minimum sum size of {min_sum_size:,}"
         elif len(specs) == MAX_GROUP_COUNT:
             reason = f"not evaluated: it is not among the {MAX_GROUP_COUNT} most common values"
         else:

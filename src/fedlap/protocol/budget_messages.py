@@ -1,0 +1,55 @@
+"""What is left of the clients' total privacy budgets."""
+
+import msgspec
+
+from fedlap.protocol.periods import PeriodLength
+from fedlap.protocol.wording import format_count
+
+BUDGETS_PATH = "/operator/v1/budgets"  # GET ?period=NAME&period=NAME -> Budgets
+
+
+class RemainingBudget(msgspec.Struct, frozen=True):
+    """Jobs that have not ended count with what they reserve."""
+
+    period: str | None
+    """None without a budget period."""
+    charged_count: int
+    median_epsilon: float
+    min_epsilon: float
+    """The largest privacy_epsilon that the median client, and every client, can still pay for in full."""
+
+
+class Budgets(msgspec.Struct, frozen=True):
+    total_epsilon: float | None
+    """None if the policy limits only each job."""
+    budget_period: PeriodLength | None
+    client_count: int
+    remaining: tuple[RemainingBudget, ...] = ()
+    cumulative_epsilon: float | None = None
+    """The bound for one client over all jobs and periods."""
+
+    def describe_limits(self) -> str:
+        if self.total_epsilon is None:
+            return "The policy has no total limit: each job and its continuations have their own budget."
+        unit = f" for the chats of each {self.budget_period}" if self.budget_period else ""
+        text = (
+            f"Each of {format_count(self.client_count, 'client')} has epsilon {self.total_epsilon:g}{unit}."
+        )
+        if self.cumulative_epsilon:
+            text += (
+                f" Over all jobs and periods, a client's epsilon is at most {self.cumulative_epsilon:.2f}."
+            )
+        return text
+
+    def create_table(self) -> list[list[str]]:
+        """Return the headings and a row for each period, or no row without a total limit."""
+        rows = [
+            [
+                item.period or "all",
+                f"{item.charged_count:,}",
+                f"{item.median_epsilon:.2f}",
+                f"{item.min_epsilon:.2f}",
+            ]
+            for item in self.remaining
+        ]
+        return rows and [["chats", "charged clients", "median epsilon left", "least epsilon left"], *rows]
