@@ -15,6 +15,8 @@ extern "C" {
 
 // The number of consecutive values in a trained run, and in a group of activations with one scale.
 #define FEDLAP_GROUP_SIZE 64
+// The number of consecutive inputs whose weights have one scale for each output.
+#define FEDLAP_SEGMENT_SIZE 256
 
 enum fedlap_status {
   FEDLAP_OK,
@@ -70,7 +72,7 @@ typedef struct {
   int32_t code_sum;
 } fedlap_group;
 
-// output[t][o] = output_scales[o] * sum over d of input[t][d] * weight(o, d). All codes are in [-127, 127].
+// output[t][o] = sum over d of input[t][d] * weight(o, d) * scale(o, d). All codes are in [-127, 127].
 typedef struct {
   int64_t token_count;   // A multiple of 4.
   int64_t output_count;  // A multiple of FEDLAP_GROUP_SIZE, as is `depth`.
@@ -78,7 +80,9 @@ typedef struct {
   const fedlap_group* input;  // Group g of token t is input[g * token_count + t].
   const int8_t* weights;      // weight(o, d) is weights[o * weight_stride + d], unless is_transposed.
   int64_t weight_stride;
-  const float* output_scales;  // NULL means 1.
+  // scale(o, d) is scales[d / FEDLAP_SEGMENT_SIZE * scale_stride + o], or 1 if `scales` is NULL.
+  const float* scales;
+  int64_t scale_stride;
   float* output;
   int64_t output_stride;
   int32_t is_transposed;    // weight(o, d) is weights[d * weight_stride + o].
@@ -171,6 +175,7 @@ FEDLAP_API int32_t fedlap_set_tensor(fedlap_model* model, int64_t layer, int32_t
                                      const fedlap_tensor* tensor);
 
 // Writes rows with their overlay as overlay_type, so that the caller can check a digest of the model.
+// If `output` is NULL, it only verifies them.
 FEDLAP_API int32_t fedlap_read_rows(const fedlap_model* model, int64_t layer, int32_t role, int64_t first_row,
                                     int64_t row_count, uint16_t* output);
 

@@ -65,7 +65,7 @@ int32_t fedlap_set_tensor(fedlap_model* model, int64_t layer, int32_t role, cons
 int32_t fedlap_read_rows(const fedlap_model* model, int64_t layer, int32_t role, int64_t first_row,
                          int64_t row_count, uint16_t* output) {
   return convert_errors([&] {
-    check_argument(model && output, "model or output is NULL");
+    check_argument(model, "model is NULL");
     model->get_tensor(layer, role).read_bits(first_row, row_count, output);
   });
 }

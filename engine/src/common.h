@@ -11,6 +11,7 @@ using Index = int64_t;
 using Group = fedlap_group;
 
 constexpr Index kGroupSize = FEDLAP_GROUP_SIZE;
+constexpr Index kSegmentSize = FEDLAP_SEGMENT_SIZE;
 // A pass is padded to a multiple of this many tokens.
 constexpr Index kTokenMultiple = 4;
 constexpr Index kCacheLineBytes = 64;

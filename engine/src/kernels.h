@@ -21,7 +21,7 @@ struct Kernels {
 
   // kernels/decoding.h
   void (*decode_to_floats)(int32_t type, const void* input, Index count, float* output);
-  void (*decode_to_codes)(int32_t type, const void* input, Index count, float factor, int8_t* output);
+  void (*decode_to_codes)(int32_t type, const void* input, Index count, const float* factors, int8_t* output);
 
   // kernels/encoding.h
   float (*find_max_magnitude)(const float* values, Index count);

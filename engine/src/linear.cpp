@@ -25,12 +25,18 @@ fedlap_product describe_product(QuantisedMatrix input, MatrixView<int8_t> weight
   return product;
 }
 
-void append_outlier_weights(const Index* outlier_columns, MatrixView<int8_t> codes) {
-  for (Index row = 0; row < codes.row_count; ++row) {
-    int8_t* group = codes[row] + codes.column_count;
-    std::fill_n(group, kGroupSize, 0);
-    for (Index index = 0; index < kOutlierCount; ++index) group[index] = codes[row][outlier_columns[index]];
+void add_outlier_product(const Context& context, const ProductInput& input, const WeightRows& rows,
+                         Matrix output, Arena& scratch) {
+  const Arena::Scope scope(scratch);
+  const Matrix weights = scratch.allocate_matrix(kOutlierCount, output.column_count);
+  for (Index index = 0; index < kOutlierCount; ++index) {
+    const Index column = input.outlier_columns[index];
+    const float* scales = rows.scales[column / kSegmentSize];
+    for (Index row = 0; row < output.column_count; ++row)
+      weights[index][row] = scales[row] * float(rows.codes[row][column]);
   }
+  context.kernels.multiply_floats(input.outliers, LeftOperand::kPlain, weights, output,
+                                  OutputMode::kAccumulate);
 }
 
 Matrix compute_gradient_columns(const Context& context, OutputGradient gradient, Index first, Index count,
@@ -47,8 +53,9 @@ Matrix compute_gradient_columns(const Context& context, OutputGradient gradient,
 WeightRows allocate_weight_rows(Parameter weights, Index first_row, Index max_row_count, Arena& arena) {
   const fedlap_tensor& tensor = weights.tensor->get_description();
   const Index row_count = std::min(max_row_count, round_up(tensor.row_count, kGroupSize) - first_row);
-  const auto codes = arena.allocate_matrix<int8_t>(row_count, tensor.column_count + kGroupSize);
-  return {first_row, codes.slice_columns(0, tensor.column_count), arena.allocate_array<float>(row_count)};
+  return {first_row,
+          arena.allocate_matrix<int8_t>(row_count, tensor.column_count),
+          {arena.allocate_array<float>(row_count), 1, row_count, 0}};
 }
 
 void read_strip(Parameter weights, const WeightRows& strip, Arena& scratch) {
@@ -56,11 +63,12 @@ void read_strip(Parameter weights, const WeightRows& strip, Arena& scratch) {
 }
 
 void multiply_by_rows(const Context& context, const ProductInput& input, const WeightRows& rows,
-                      Matrix output, OutputMode mode) {
-  if (input.outlier_columns) append_outlier_weights(input.outlier_columns, rows.codes);
+                      Matrix output, OutputMode mode, Arena& scratch) {
   fedlap_product product = describe_product(input.groups, rows.codes, output, mode);
-  product.output_scales = rows.scales;
+  product.scales = rows.scales.data;
+  product.scale_stride = rows.scales.stride;
   context.kernels.multiply_codes(&product);
+  if (input.outlier_columns) add_outlier_product(context, input, rows, output, scratch);
   float* correction = output[output.row_count - 1];
   context.kernels.add_scaled(correction, 1, output.column_count, output[0]);
   std::fill_n(correction, output.column_count, 0.0f);
@@ -69,9 +77,11 @@ void multiply_by_rows(const Context& context, const ProductInput& input, const W
 void multiply_by_strip(const Context& context, const ProductInput& input, Parameter weights, Index first_row,
                        Matrix output, OutputMode mode, Arena& scratch) {
   const Arena::Scope scope(scratch);
-  const WeightRows strip = allocate_weight_rows(weights, first_row, output.column_count, scratch);
+  WeightRows strip = allocate_weight_rows(weights, first_row, output.column_count, scratch);
+  strip.scales = scratch.allocate_matrix(divide_rounding_up(strip.codes.column_count, kSegmentSize),
+                                         output.column_count);
   read_strip(weights, strip, scratch);
-  multiply_by_rows(context, input, strip, output, mode);
+  multiply_by_rows(context, input, strip, output, mode, scratch);
 }
 
 void add_linear(const Context& context, const ProductInput& input, Parameter weights, Matrix output) {
@@ -106,7 +116,7 @@ void backpropagate_linear(const Context& context, Parameter weights, Bfloat16Mat
       read_strip(weights, strip, scratch);
       const Matrix gradient =
           compute_gradient_columns(context, output_gradient, strip.first_row, count, scratch);
-      context.kernels.quantise_rows(gradient, strip.scales, slice_features(quantised, first, count));
+      context.kernels.quantise_rows(gradient, strip.scales.data, slice_features(quantised, first, count));
       if (weights.gradient) context.kernels.transpose_floats(gradient, transposed.slice_rows(first, count));
     });
     multiply_by_slab(context, quantised, slab, input_gradient, first_row ? OutputMode::kAccumulate : mode);

@@ -8,15 +8,14 @@ namespace fedlap {
 // The backward product converts this many rows, and then divides their columns among the threads.
 constexpr Index kSlabRows = 8 * kStripRows;
 
-// Consecutive rows of a matrix, padded with zeros to a multiple of kGroupSize. Each is followed by the space
-// for one group, to which multiply_by_rows copies the weights of ProductInput.outlier_columns.
+// Consecutive rows of a matrix, padded with zeros to a multiple of kGroupSize.
 struct WeightRows {
   Index first_row;
   MatrixView<int8_t> codes;
-  float* scales;
+  Matrix scales;  // See Tensor::read_codes. With a single row, its stride is 0.
 
   WeightRows slice_rows(Index first, Index count) const {
-    return {first_row + first, codes.slice_rows(first, count), scales + first};
+    return {first_row + first, codes.slice_rows(first, count), scales.slice_columns(first, count)};
   }
 };
 
@@ -26,13 +25,14 @@ struct OutputGradient {
   QuantisedMatrix factors = {};
 };
 
-// Allocates the rows from first_row on: max_row_count, or fewer at the end of the matrix.
+// Allocates the rows from first_row on: max_row_count, or fewer at the end of the matrix. Each has one scale,
+// which a backward product needs.
 WeightRows allocate_weight_rows(Parameter weights, Index first_row, Index max_row_count, Arena& arena);
 void read_strip(Parameter weights, const WeightRows& strip, Arena& scratch);
 // Computes input * rows^T on the calling thread.
 void multiply_by_rows(const Context& context, const ProductInput& input, const WeightRows& rows,
-                      Matrix output, OutputMode mode);
-// All three for the strip from first_row on, which has a row for each column of `output`.
+                      Matrix output, OutputMode mode, Arena& scratch);
+// All three for the strip from first_row on, which has a row for each column of `output`, and finer scales.
 void multiply_by_strip(const Context& context, const ProductInput& input, Parameter weights, Index first_row,
                        Matrix output, OutputMode mode, Arena& scratch);
 

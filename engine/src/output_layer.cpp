@@ -61,15 +61,17 @@ void process_slab(const Context& context, OutputState& state, Index first_row) {
   context.pool.run_ranges(logits.column_count, kStripRows, [&](Index first, Index count, Arena& scratch) {
     const WeightRows strip = slab.slice_rows(first, count);
     read_strip(state.weights, strip, scratch);
-    multiply_by_rows(context, state.input, strip, logits.slice_columns(first, count), OutputMode::kOverwrite);
+    multiply_by_rows(context, state.input, strip, logits.slice_columns(first, count), OutputMode::kOverwrite,
+                     scratch);
   });
   context.run_rows(logits.row_count, [&](Index target) {
     const bool is_padding = target >= Index(state.softmaxes.size());
     if (!is_padding) update_softmax(context, state, target, slab, logits[target]);
     if (!context.training) return;
     const QuantisedMatrix groups = exponentials.slice_columns(target, 1);
-    context.kernels.quantise_rows(logits.slice_rows(target, 1), slab.scales, groups);
-    if (!is_padding) state.softmaxes[target].quantised_sum += context.kernels.sum_groups(groups, slab.scales);
+    context.kernels.quantise_rows(logits.slice_rows(target, 1), slab.scales.data, groups);
+    if (!is_padding)
+      state.softmaxes[target].quantised_sum += context.kernels.sum_groups(groups, slab.scales.data);
   });
   if (context.training)
     multiply_by_slab(context, exponentials, slab, state.weighted_rows, OutputMode::kAccumulate);

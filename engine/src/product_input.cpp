@@ -55,15 +55,16 @@ ProductInput quantise_matrix(const Context& context, Matrix input) {
 ProductInput normalise_and_quantise(const Context& context, Parameter weights, Matrix input) {
   const Index feature_count = input.column_count;
   const float* weight_values = read_vector(context, weights);
-  const ProductInput output{context.arena.allocate_quantised(input.row_count, feature_count + kGroupSize),
-                            find_outlier_columns(context, weight_values, input)};
-  context.pool.run_ranges(input.row_count, kTaskTokens, [&](Index first, Index count, Arena& scratch) {
-    float* values = scratch.allocate_zeros(1, feature_count + kGroupSize).data;
+  const ProductInput output{context.arena.allocate_quantised(input.row_count, feature_count),
+                            find_outlier_columns(context, weight_values, input),
+                            context.arena.allocate_zeros(input.row_count, kOutlierCount)};
+  context.pool.run_ranges(input.row_count - 1, kTaskTokens, [&](Index first, Index count, Arena& scratch) {
+    float* values = scratch.allocate_array<float>(feature_count);
     for (Index row = first; row < first + count; ++row) {
       context.kernels.apply_norm(input[row], weight_values, feature_count, context.config.norm_epsilon,
                                  values);
       for (Index index = 0; index < kOutlierCount; ++index) {
-        values[feature_count + index] = std::exchange(values[output.outlier_columns[index]], 0.0f);
+        output.outliers[row][index] = std::exchange(values[output.outlier_columns[index]], 0.0f);
       }
       quantise_input_row(context, values, row, output.groups);
     }

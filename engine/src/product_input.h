@@ -1,5 +1,5 @@
 // Quantisation of the forward products' inputs. Two kinds of rounding errors would dominate that of the
-// gradient, and each is removed at the price of one more row or group. See journal/engine.md.
+// gradient, and each is removed at the price of one more row or a small float product. See journal/engine.md.
 #pragma once
 
 #include "context.h"
@@ -11,8 +11,9 @@ constexpr Index kOutlierCount = 16;
 
 struct ProductInput {
   QuantisedMatrix groups;
-  // Unless it is nullptr, these kOutlierCount features are 0 in their own groups and form an additional one.
+  // Unless it is nullptr, these kOutlierCount features are 0 in `groups`, and the columns of `outliers`.
   const Index* outlier_columns = nullptr;
+  Matrix outliers = {};
 };
 
 // Every token attends to the first, so its rounding errors never average out. The last row, which is padding,

@@ -58,6 +58,20 @@ Index locate_stored_row(Index row, Index head_size) {
   return row + head_row - (2 * head_row < head_size ? 0 : head_size - 1);
 }
 
+// The result compares like the magnitude. An infinity becomes a NaN, which no later rounding hides.
+uint16_t round_up_to_bfloat16(float magnitude) {
+  uint32_t bits;
+  std::memcpy(&bits, &magnitude, sizeof bits);
+  return bits < 0x7f800000 ? uint16_t((bits + 0xffff) >> 16) : 0x7fc0;
+}
+
+float convert_to_scale(uint16_t magnitude) {
+  const uint32_t bits = uint32_t(magnitude) << 16;
+  float value;
+  std::memcpy(&value, &bits, sizeof value);
+  return value * (1 / kMaxCode) + std::numeric_limits<float>::min();
+}
+
 }  // namespace
 
 // Reads at most one strip, without verifying it.
@@ -87,15 +101,15 @@ void Tensor::visit_rows(Index first_row, Index row_count, Arena& scratch, Visito
   }
 }
 
-// Calls visit_segment(type, values, first_column, count) for the base, and then for each run that replaces
+// Calls visit_part(type, values, first_column, count) for the base, and then for each run that replaces
 // it.
 template <class Visitor>
-void Tensor::visit_segments(const StoredRow& row, const float* trained_values, Visitor visit_segment) const {
-  visit_segment(description_.type, row.base, 0, description_.column_count);
+void Tensor::visit_parts(const StoredRow& row, const float* trained_values, Visitor visit_part) const {
+  visit_part(description_.type, row.base, 0, description_.column_count);
   const auto visit_runs = [&](const fedlap_runs& runs, RunRange range, int32_t type, const void* values) {
     for (Index position = range.first; position < range.stop; ++position) {
       const Index column = runs.indexes[position] * kGroupSize - row.index * description_.column_count;
-      visit_segment(type, values, column, kGroupSize);
+      visit_part(type, values, column, kGroupSize);
       values = static_cast<const uint8_t*>(values) + kGroupSize * get_block_size(type).size_bytes;
     }
   };
@@ -110,25 +124,29 @@ Tensor::Tensor(const Kernels& kernels, std::string name, const fedlap_tensor& de
       name_(std::move(name)),
       description_(description),
       interleaved_rows_(description.is_interleaved ? head_size : 1),
-      row_bytes_(count_row_bytes(description)) {
+      row_bytes_(count_row_bytes(description)),
+      segment_count_(divide_rounding_up(description.column_count, kSegmentSize)) {
   check_multiple("row_count of an interleaved tensor", description.row_count, interleaved_rows_);
   check_source("base.size_bytes", description.base, description.row_count * row_bytes_);
   check_overlay(description);
   check_runs(description, description.trained_runs);
   check_range("trained_offset", description.trained_offset, 0, kMaxOffset);
   checksums_.resize(description.row_count);
-  max_magnitudes_.resize(description.row_count);
+  magnitudes_.resize(description.row_count * segment_count_);
   Arena scratch(count_scratch_bytes(description.column_count));
   float* floats = scratch.allocate_array<float>(description.column_count);
   for (Index first_row = 0; first_row < description.row_count; first_row += kStripRows) {
     visit_rows(first_row, std::min(kStripRows, description.row_count - first_row), scratch,
                [&](const StoredRow& row) {
-                 visit_segments(row, nullptr,
-                                [&](int32_t type, const void* values, Index column, Index count) {
-                                  kernels.decode_to_floats(type, values, count, floats + column);
-                                });
+                 visit_parts(row, nullptr, [&](int32_t type, const void* values, Index column, Index count) {
+                   kernels.decode_to_floats(type, values, count, floats + column);
+                 });
                  checksums_[row.index] = row.checksum;
-                 max_magnitudes_[row.index] = kernels.find_max_magnitude(floats, description.column_count);
+                 for (Index first = 0; first < description.column_count; first += kSegmentSize) {
+                   const Index count = std::min(kSegmentSize, description.column_count - first);
+                   magnitudes_[row.index * segment_count_ + first / kSegmentSize] =
+                       round_up_to_bfloat16(kernels.find_max_magnitude(floats + first, count));
+                 }
                });
   }
 }
@@ -156,8 +174,9 @@ void Tensor::read_bits(Index first_row, Index row_count, uint16_t* output) const
     stop = std::min(round_up(start + 1, kStripRows), first_row + row_count);
     visit_rows(start, stop - start, scratch, [&](const StoredRow& row) {
       verify_row(row);
+      if (!output) return;
       uint16_t* bits = output + (row.index - first_row) * description_.column_count;
-      visit_segments(row, nullptr, [&](int32_t type, const void* values, Index column, Index count) {
+      visit_parts(row, nullptr, [&](int32_t type, const void* values, Index column, Index count) {
         if (type == description_.overlay_type) {
           std::memcpy(bits + column, values, count * sizeof *bits);
         } else {
@@ -172,34 +191,48 @@ void Tensor::read_bits(Index first_row, Index row_count, uint16_t* output) const
 void Tensor::read_floats(Index row_index, const float* trained_values, float* output, Arena& scratch) const {
   visit_rows(row_index, 1, scratch, [&](const StoredRow& row) {
     verify_row(row);
-    visit_segments(row, trained_values, [&](int32_t type, const void* values, Index column, Index count) {
+    visit_parts(row, trained_values, [&](int32_t type, const void* values, Index column, Index count) {
       kernels_->decode_to_floats(type, values, count, output + column);
     });
   });
 }
 
-void Tensor::read_codes(Index first_row, const float* trained_values, MatrixView<int8_t> codes, float* scales,
+void Tensor::find_magnitudes(const StoredRow& row, const float* trained_values, uint16_t* magnitudes) const {
+  std::copy_n(&magnitudes_[row.index * segment_count_], segment_count_, magnitudes);
+  for (Index position = row.trained_runs.first; trained_values && position < row.trained_runs.stop;
+       ++position) {
+    const Index column =
+        description_.trained_runs.indexes[position] * kGroupSize - row.index * description_.column_count;
+    const float magnitude = kernels_->find_max_magnitude(trained_values + position * kGroupSize, kGroupSize);
+    magnitudes[column / kSegmentSize] =
+        std::max(magnitudes[column / kSegmentSize], round_up_to_bfloat16(magnitude));
+  }
+}
+
+void Tensor::read_codes(Index first_row, const float* trained_values, MatrixView<int8_t> codes, Matrix scales,
                         Arena& scratch) const {
+  const Arena::Scope scope(scratch);
   const Index row_count = std::min(codes.row_count, description_.row_count - first_row);
+  auto* magnitudes = scratch.allocate_array<uint16_t>(segment_count_);
+  float* factors = scratch.allocate_array<float>(segment_count_);
   visit_rows(first_row, row_count, scratch, [&](const StoredRow& row) {
     verify_row(row);
-    float magnitude = max_magnitudes_[row.index];
-    if (trained_values) {
-      const Index count = (row.trained_runs.stop - row.trained_runs.first) * kGroupSize;
-      const float candidates[] = {
-          magnitude,
-          kernels_->find_max_magnitude(trained_values + row.trained_runs.first * kGroupSize, count)};
-      magnitude = kernels_->find_max_magnitude(candidates, 2);
+    find_magnitudes(row, trained_values, magnitudes);
+    if (scales.row_count == 1)
+      std::fill_n(magnitudes, segment_count_, *std::max_element(magnitudes, magnitudes + segment_count_));
+    for (Index segment = 0; segment < segment_count_; ++segment) {
+      const float scale = convert_to_scale(magnitudes[segment]);
+      if (segment < scales.row_count) scales[segment][row.index - first_row] = scale;
+      factors[segment] = 1 / scale;
     }
-    const float scale = magnitude / kMaxCode + std::numeric_limits<float>::min();
-    scales[row.index - first_row] = scale;
-    visit_segments(row, trained_values, [&](int32_t type, const void* values, Index column, Index count) {
-      kernels_->decode_to_codes(type, values, count, 1 / scale, codes[row.index - first_row] + column);
+    visit_parts(row, trained_values, [&](int32_t type, const void* values, Index column, Index count) {
+      kernels_->decode_to_codes(type, values, count, factors + column / kSegmentSize,
+                                codes[row.index - first_row] + column);
     });
   });
   for (Index row = row_count; row < codes.row_count; ++row) {
     std::fill_n(codes[row], codes.column_count, 0);
-    scales[row] = 0;
+    for (Index segment = 0; segment < scales.row_count; ++segment) scales[segment][row] = 0;
   }
 }
 

@@ -28,12 +28,13 @@ class Tensor {
   static Index count_scratch_bytes(Index column_count) { return (6 * kStripRows + 64) * column_count; }
   RunRange find_runs(const fedlap_runs& runs, Index first_row, Index row_count) const;
 
-  // Writes any rows as overlay_type.
+  // Writes any rows as overlay_type, unless `output` is nullptr.
   void read_bits(Index first_row, Index row_count, uint16_t* output) const;
   // In these two, trained_values replaces the overlay unless it is nullptr.
   void read_floats(Index row, const float* trained_values, float* output, Arena& scratch) const;
-  // Writes one strip as int8 codes with one scale per row. Rows past the tensor's end become 0.
-  void read_codes(Index first_row, const float* trained_values, MatrixView<int8_t> codes, float* scales,
+  // Writes one strip as int8 codes. `scales` has a column for each of its rows, and either one row or one for
+  // each segment. Rows past the tensor's end become 0.
+  void read_codes(Index first_row, const float* trained_values, MatrixView<int8_t> codes, Matrix scales,
                   Arena& scratch) const;
 
  private:
@@ -48,16 +49,17 @@ class Tensor {
   template <class Visitor>
   void visit_rows(Index first_row, Index row_count, Arena& scratch, Visitor visit_row) const;
   template <class Visitor>
-  void visit_segments(const StoredRow& row, const float* trained_values, Visitor visit_segment) const;
+  void visit_parts(const StoredRow& row, const float* trained_values, Visitor visit_part) const;
+  void find_magnitudes(const StoredRow& row, const float* trained_values, uint16_t* magnitudes) const;
   void verify_row(const StoredRow& row) const;
 
   const Kernels* kernels_;
   std::string name_;
   fedlap_tensor description_;
   Index interleaved_rows_;  // The size of a head whose rows are interleaved, or 1.
-  Index row_bytes_;
+  Index row_bytes_, segment_count_;
   std::vector<uint64_t> checksums_;
-  std::vector<float> max_magnitudes_;
+  std::vector<uint16_t> magnitudes_;  // Of each row and segment, the largest, rounded up to bfloat16.
 };
 
 }  // namespace fedlap

@@ -43,11 +43,11 @@ void multiply_by_definition(const fedlap_product* product) {
         int32_t sum = 0;
         for (int64_t index = 0; index < FEDLAP_GROUP_SIZE; ++index)
           sum += group.codes[index] * weights[index * depth_step];
-        total += group.scale * float(sum);
+        const int64_t scale_index = first / FEDLAP_SEGMENT_SIZE * product->scale_stride + output;
+        total += group.scale * float(sum) * (product->scales ? product->scales[scale_index] : 1);
       }
       float& result = product->output[token * product->output_stride + output];
-      result = (product->is_accumulating ? result : 0) +
-               total * (product->output_scales ? product->output_scales[output] : 1);
+      result = (product->is_accumulating ? result : 0) + total;
     }
   }
 }

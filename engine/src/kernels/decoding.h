@@ -12,6 +12,7 @@ constexpr float kNoOffset = -0.0f;
 struct FloatWriter {
   float* output;
 
+  void start_segment() {}
   float convert_value(float value) const { return value; }
 
   template <class Codes>
@@ -27,8 +28,10 @@ struct FloatWriter {
 
 struct CodeWriter {
   int8_t* output;
-  float factor;
+  const float* next_factors;
+  float factor = 0;
 
+  void start_segment() { factor = *next_factors++; }
   int8_t convert_value(float value) const { return int8_t(round_to_integer(value * factor)); }
 
   // Computes in 16-bit fixed point with 8 fractional bits. Intermediate overflows cancel.
@@ -54,10 +57,14 @@ struct CodeWriter {
 
 template <class Stored, float (*widen_value)(Stored), class Writer>
 void convert_values(const uint8_t* bytes, Index count, Writer writer) {
+  for (Index start = 0; start < count; start += kSegmentSize) {
+    writer.start_segment();
+    const Index stop = select_minimum(start + kSegmentSize, count);
 #pragma omp simd
-  for (Index index = 0; index < count; ++index) {
-    writer.output[index] =
-        writer.convert_value(widen_value(load_unaligned<Stored>(bytes + index * sizeof(Stored))));
+    for (Index index = start; index < stop; ++index) {
+      writer.output[index] =
+          writer.convert_value(widen_value(load_unaligned<Stored>(bytes + index * sizeof(Stored))));
+    }
   }
 }
 
@@ -94,9 +101,9 @@ void decode_to_floats(int32_t type, const void* input, Index count, float* outpu
   decode_values(type, input, count, FloatWriter{output});
 }
 
-// Rounds the values times `factor`, whose magnitudes must not exceed kMaxCode.
-void decode_to_codes(int32_t type, const void* input, Index count, float factor, int8_t* output) {
-  decode_values(type, input, count, CodeWriter{output, factor});
+// Rounds the values times their segments' `factors`. No magnitude may exceed kMaxCode.
+void decode_to_codes(int32_t type, const void* input, Index count, const float* factors, int8_t* output) {
+  decode_values(type, input, count, CodeWriter{output, factors});
 }
 
 }  // namespace

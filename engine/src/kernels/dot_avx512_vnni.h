@@ -14,12 +14,14 @@ ALWAYS_INLINE void prepare_weights(Words& first, Words& second) {
   second ^= 0x80808080;
 }
 
-ALWAYS_INLINE void compute_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
+ALWAYS_INLINE void add_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
   UNROLL for (Index token = 0; token < kTileRows; ++token) {
-    UNROLL for (Index vector = 0; vector < kTileVectors; ++vector) sums[token][vector] =
-        Integers{} + -128 * inputs[token].code_sum;
+    const auto offset_sum = Integers(Words(_mm512_set1_epi32(inputs[token].code_sum)) << 7);
+    UNROLL for (Integers& sum : sums[token]) sum -= offset_sum;
   }
-  UNROLL for (Index word = 0; word < kGroupWords; ++word) {
+  // If this loop is unrolled, GCC 12 spills the sums.
+#pragma GCC unroll 1
+  for (Index word = 0; word < kGroupWords; ++word) {
     UNROLL for (Index token = 0; token < kTileRows; ++token) {
       const __m512i codes = _mm512_set1_epi32(load_unaligned<int32_t>(inputs[token].codes + 4 * word));
       UNROLL for (Index vector = 0; vector < kTileVectors; ++vector) {

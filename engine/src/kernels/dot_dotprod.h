@@ -10,7 +10,7 @@ namespace {
 
 ALWAYS_INLINE void prepare_weights(Words&, Words&) {}
 
-ALWAYS_INLINE void compute_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
+ALWAYS_INLINE void add_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
 #pragma GCC unroll 1
   for (Index word = 0; word < kGroupWords; word += 4) {
     UNROLL for (Index vector = 0; vector < kTileVectors; ++vector) {

@@ -15,7 +15,7 @@ ALWAYS_INLINE void prepare_weights(Words& first, Words& second) {
   second = Words(pairs.val[1]);
 }
 
-ALWAYS_INLINE void compute_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
+ALWAYS_INLINE void add_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
   // In this loop, sums[token + half][vector] has two tokens by one half of the vector's outputs.
 #pragma GCC unroll 1
   for (Index word = 0; word < kGroupWords; word += 2) {

@@ -6,11 +6,11 @@
 namespace fedlap {
 namespace {
 
-// Converts the vectors of two consecutive words of PackedWeights to what compute_dot_products reads.
+// Converts the vectors of two consecutive words of PackedWeights to what add_dot_products reads.
 ALWAYS_INLINE void prepare_weights(Words&, Words&) {}
 
-// Fills the zeroed `sums` with the products of `weights` and the codes of kTileRows groups.
-ALWAYS_INLINE void compute_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
+// Adds the products of `weights` and the codes of kTileRows groups to `sums`, which are all equal.
+ALWAYS_INLINE void add_dot_products(const PackedWeights& weights, const Group* inputs, TileSums& sums) {
   using Shorts = int16_t __attribute__((vector_size(kVectorBytes)));
   const auto get_even_codes = [](Words codes) { return Shorts(codes << 8) >> 8; };
   const auto get_odd_codes = [](Words codes) { return Shorts(codes) >> 8; };

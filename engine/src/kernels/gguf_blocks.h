@@ -85,6 +85,7 @@ template <int32_t kType, class Writer>
 void unpack_blocks(const uint8_t* block, Index value_count, Writer write) {
   constexpr BlockSize kSize = get_block_size(kType);
   for (Index start = 0; start < value_count; start += kSize.value_count, block += kSize.size_bytes) {
+    if (start % kSegmentSize == 0) write.start_segment();
     if constexpr (kType == FEDLAP_Q4_0) {
       write(read_nibbles(block + 2), 8, read_scale(block));
     } else if constexpr (kType == FEDLAP_Q4_1) {

@@ -7,7 +7,9 @@
 namespace fedlap {
 namespace {
 
-constexpr Index kPanelGroups = 8;
+// A panel has one scale for each output.
+constexpr Index kPanelGroups = kSegmentSize / kGroupSize;
+constexpr Index kPrefetchTokens = 2 * kTileRows;
 
 // `weights` has one row per output.
 ALWAYS_INLINE void pack_rows(const int8_t* weights, Index stride, PackedWeights& packed) {
@@ -60,11 +62,15 @@ struct Panel {
   Index first_output;
   Index first_group;
   Index group_count;
+  float scales[kTileColumns];
   PackedWeights groups[kPanelGroups];
 };
 
-void pack_panel(const fedlap_product& product, Panel& panel) {
+__attribute__((noinline)) void pack_panel(const fedlap_product& product, Panel& panel) {
   const Index stride = product.weight_stride;
+  const Index first_scale = panel.first_group / kPanelGroups * product.scale_stride + panel.first_output;
+  for (Index column = 0; column < kTileColumns; ++column)
+    panel.scales[column] = product.scales ? product.scales[first_scale + column] : 1;
   for (Index group = 0; group < panel.group_count; ++group) {
     const Index first_input = (panel.first_group + group) * kGroupSize;
     if (product.is_transposed) {
@@ -75,30 +81,51 @@ void pack_panel(const fedlap_product& product, Panel& panel) {
   }
 }
 
+// The address may lie past its array, so it is computed as an integer.
+ALWAYS_INLINE void prefetch_bytes(const void* base, Index offset, Index size_bytes) {
+  UNROLL for (Index index = 0; index < size_bytes; index += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(base) + offset + index));
+  }
+}
+
 ALWAYS_INLINE void multiply_tile(const fedlap_product& product, const Panel& panel, Index first_token) {
   float* const output = product.output + first_token * product.output_stride + panel.first_output;
   UNROLL for (Index token = 0; token < kTileRows; ++token) {
-    UNROLL for (Index column = 0; column < kTileColumns; column += kCacheLineBytes / sizeof(float)) {
-      __builtin_prefetch(output + token * product.output_stride + column, 1);
+    prefetch_bytes(output, (kTileRows + token) * product.output_stride * sizeof(float),
+                   kTileColumns * sizeof(float));
+  }
+  const Group* const first_inputs = product.input + panel.first_group * product.token_count + first_token;
+  // The integer sums start as the bits of kIntegerShift, so they are floats without a conversion instruction.
+  // The totals start with the negated share of that shift.
+  Floats scale_sums[kTileRows] = {}, totals[kTileRows][kTileVectors];
+  UNROLL for (Index group = 0; group < kPanelGroups; ++group) {
+    if (group == panel.group_count) break;
+    UNROLL for (Index token = 0; token < kTileRows; ++token) {
+      scale_sums[token] += first_inputs[group * product.token_count + token].scale;
     }
   }
-  Floats totals[kTileRows][kTileVectors] = {};
-  for (Index group = 0; group < panel.group_count; ++group) {
-    const Group* inputs = product.input + (panel.first_group + group) * product.token_count + first_token;
-    TileSums sums = {};
-    compute_dot_products(panel.groups[group], inputs, sums);
+  UNROLL for (Index token = 0; token < kTileRows; ++token) {
+    UNROLL for (Floats& total : totals[token]) total = scale_sums[token] * -kIntegerShift;
+  }
+  UNROLL for (Index group = 0; group < kPanelGroups; ++group) {
+    if (group == panel.group_count) break;
+    const Group* inputs = first_inputs + group * product.token_count;
+    prefetch_bytes(inputs, kPrefetchTokens * sizeof(Group), kTileRows * sizeof(Group));
+    TileSums sums;
+    UNROLL for (Index token = 0; token < kTileRows; ++token) {
+      UNROLL for (Integers& sum : sums[token]) sum = Integers(Floats{} + kIntegerShift);
+    }
+    add_dot_products(panel.groups[group], inputs, sums);
     UNROLL for (Index token = 0; token < kTileRows; ++token) {
       UNROLL for (Index vector = 0; vector < kTileVectors; ++vector) {
-        totals[token][vector] += __builtin_convertvector(sums[token][vector], Floats) * inputs[token].scale;
+        totals[token][vector] += Floats(sums[token][vector]) * inputs[token].scale;
       }
     }
   }
   const bool is_accumulating = product.is_accumulating || panel.first_group > 0;
   UNROLL for (Index vector = 0; vector < kTileVectors; ++vector) {
     const Index column = vector * kLaneCount;
-    Floats scales = Floats{} + 1;
-    if (product.output_scales)
-      scales = load_unaligned<Floats>(product.output_scales + panel.first_output + column);
+    const auto scales = load_unaligned<Floats>(panel.scales + column);
     UNROLL for (Index token = 0; token < kTileRows; ++token) {
       float* address = output + token * product.output_stride + column;
       const Floats previous = is_accumulating ? load_unaligned<Floats>(address) : Floats{};

@@ -39,10 +39,12 @@ ALWAYS_INLINE Value select_maximum(Value first, Value second) {
   return first > second ? first : second;
 }
 
+// Adding an integer of a magnitude below 2^22 to its bits adds that integer to its value.
+constexpr float kIntegerShift = 0x1.8p23f;
+
 // Exact for magnitudes below 2^22. Unlike a cast, it is defined for all other values too.
 ALWAYS_INLINE int32_t round_to_integer(float value) {
-  constexpr float kShift = 0x1.8p23f;
-  return int32_t(cast_bits<uint32_t>(value + kShift) - cast_bits<uint32_t>(kShift));
+  return int32_t(cast_bits<uint32_t>(value + kIntegerShift) - cast_bits<uint32_t>(kIntegerShift));
 }
 
 ALWAYS_INLINE float widen_bfloat16(uint16_t bits) {
