@@ -142,3 +142,17 @@ def test_errors_have_the_types_that_the_client_handles(tmp_path):
     engine.cancel()
     with pytest.raises(CallCancelledError):
         engine.compute_losses(EXAMPLES)
+
+
+def test_block_is_confirmed_until_a_byte_of_it_changes(tmp_path):
+    job = import_job(tmp_path, tensor_type="Q4_0")
+    engine, path = open_engine(job), tmp_path / "model.gguf"
+    assert all(engine.confirm_block(block) for block in range(3))
+    tensor = next(item for item in job.descriptor.layout.base.tensors if "layers.1.mlp.up" in item.name)
+    data = bytearray(path.read_bytes())
+    data[tensor.offset + 100] ^= 1
+    path.write_bytes(data)
+
+    assert engine.confirm_block(0)
+    with pytest.raises(IntegrityError, match="UP of layer 1"):
+        engine.confirm_block(1)

@@ -160,6 +160,11 @@ class Model:
         )
         return bits
 
+    def verify_tensor(self, layer: int, role: Role) -> None:
+        """Raise IntegrityError if its bytes have changed. This is faster than read_rows."""
+        row_count = self.get_tensor(layer, role).row_count
+        check_status(library.fedlap_read_rows(self._handle, layer, role, 0, row_count, None))
+
     def compute_losses(
         self,
         examples: Sequence[tuple[NDArray[np.integer], NDArray[np.integer]]],

@@ -69,6 +69,10 @@ class Trainer(Protocol):
     copy. With the attribute `reads_revisions = True`, load_model and write_block get a Revision in place of
     each array, which reads any range of the block from the store.
 
+    After each round the library reads every block, to detect corruption. A trainer with a faster way may have
+    `confirm_block(self, block: int) -> bool`, which returns True only if read_block would yield what it did
+    after the block's last write. It is called like read_block, and may raise IntegrityError.
+
     A job with periods needs `select_periods(self, periods: tuple[str, ...])`, which precedes each load_model.
     Unless it is empty, the trainer reads only data of the days of fedlap.protocol.periods.parse_period.
 

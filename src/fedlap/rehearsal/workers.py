@@ -32,6 +32,7 @@ from fedlap.training.chats.formats import Chat
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.evaluation.blocks import BlockEvaluator
 from fedlap.training.memorisation import MemorisationGuard
+from fedlap.training.step_meter import count_packed_tokens
 from fedlap.training.trainer import ChatTrainer
 
 ResultT = TypeVar("ResultT")
@@ -64,8 +65,10 @@ class _CohortTrainer(ChatTrainer):
         """Under a guarantee a step can exceed its tokens, and then leaves less time for the others."""
         assert self._round is not None
         max_token_count = step_count * count_step_tokens(self._job.spec) if self._job.guarantee else math.inf
+        packed_tokens = count_packed_tokens(self._job, self.backend)
         for _ in range(step_count):
             token_count = sum(len(example.token_ids) for example, _ in self._round.loss_sums)
+            self._packed_tokens = min(packed_tokens, max_token_count - token_count)
             if token_count >= max_token_count or not self.train_step():
                 break
 

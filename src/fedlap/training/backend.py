@@ -30,12 +30,17 @@ class ModelBackend(Protocol):
     """
 
     vocabulary_size: int
+    packs_examples: bool
+    """Examples of any lengths share a pass, and so its fixed cost."""
 
     def write_block(self, block: int, bits: BlockBits | Revision) -> None:
         """Use `bits` as the stored values of `block`."""
 
     def read_block(self, block: int) -> Iterator[BlockBits]:
         """Yield the bit patterns that the computation reads, in order. Any thread may call it."""
+
+    def confirm_block(self, block: int) -> bool:
+        """See Trainer."""
 
     def read_trained_values(self, block: int) -> Values:
         """Return a new array of the verified stored values."""

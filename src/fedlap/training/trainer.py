@@ -25,7 +25,7 @@ from fedlap.training.dataset import ClientDataset
 from fedlap.training.encoding.client_encoder import ClientEncoder
 from fedlap.training.encoding.examples import Example
 from fedlap.training.memorisation import MemorisationGuard
-from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter
+from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter, count_packed_tokens
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 
 _MIN_DIVERGENCE_NATS = 2.0
@@ -100,7 +100,10 @@ class ChatTrainer:
         self._step_deadline, self._slowdown_factor = math.inf, 1.0
         self.dataset = ClientDataset(self._chat_file, encoder)
         # Under a guarantee the operator sees the time of the load, so it encodes no chat.
-        self._step_meter = StepMeter(job, self._time_synthetic_step, encoder.restart_seconds)
+        self._packed_tokens: float = count_packed_tokens(job, self.backend)
+        self._step_meter = StepMeter(
+            job, self._time_synthetic_step, encoder.restart_seconds, self._packed_tokens
+        )
         return self.count_examples()
 
     def measure_steps(self) -> StepTimes:
@@ -162,6 +165,9 @@ class ChatTrainer:
     def read_block(self, block: int) -> Iterator[BlockBits]:
         return self.backend.read_block(block)
 
+    def confirm_block(self, block: int) -> bool:
+        return self.backend.confirm_block(block)
+
     def set_round_number(self, round_number: int) -> None:
         self._round_number, self._held_out_examples = round_number, None
         self.set_step_timeout(math.inf)
@@ -213,10 +219,11 @@ class ChatTrainer:
     def _draw_step(self, current: _Round) -> list[Example]:
         """Return batch_size examples, or under a guarantee as many as fill the tokens of a step."""
         spec, batch, token_count = self._job.spec, list[Example](), 0
+        # If a template takes the whole timeout, the schedule's margin still covers half as many tokens.
+        packed_tokens = min(self._packed_tokens, self._count_fitting_tokens(current.block) / 2)
+        step_tokens = max(packed_tokens, count_step_tokens(spec))
         with contextlib.suppress(CallCancelledError):  # The template is late, so the round ends here.
-            while (
-                token_count < count_step_tokens(spec) if self._job.guarantee else len(batch) < spec.batch_size
-            ):
+            while token_count < step_tokens if self._job.guarantee else len(batch) < spec.batch_size:
                 if batch and self._count_fitting_tokens(current.block) - token_count < MIN_STEP_TOKENS:
                     break
                 if not (examples := self.dataset.draw_batch(1)):

@@ -40,6 +40,8 @@ class TrainerBlocks:
         """Of each block, the last committed revision that was written for training."""
         self._provisional_blocks: set[int] = set()
         self._unrestored_blocks: set[int] = set()
+        self._reset_blocks: set[int] = set()
+        """Their fingerprints were not read after their last write."""
         self._fingerprints: list[bytes] = []
         """Of the tensors that training must use."""
         self._verified_fingerprints: dict[tuple[int, str | None], bytes] = {}
@@ -50,7 +52,7 @@ class TrainerBlocks:
         """Return the number of usable examples."""
         self._finish_check()
         self._job, self._verified_fingerprints = job, {}
-        self._provisional_blocks, self._unrestored_blocks = set(), set()
+        self._provisional_blocks, self._unrestored_blocks, self._reset_blocks = set(), set(), set()
         self._revisions = [self.open_revision(block, digest) for block, digest in enumerate(block_digests)]
         if hasattr(self._trainer, "select_periods"):
             self._trainer.select_periods(job.spec.periods)
@@ -88,11 +90,13 @@ class TrainerBlocks:
         self._revisions[block] = revision
         self._provisional_blocks.discard(block)
         self._unrestored_blocks.discard(block)
+        self._reset_blocks.discard(block)
         checksum, self._fingerprints[block] = self._compute_checksums(block)
         return checksum
 
     def reset_block(self, block: int) -> None:
         """Undo what a failed round may have done to `block`. The next check verifies the result."""
+        self._reset_blocks.add(block)
         self._write_tensors(block, revision := self._revisions[block])
         self._provisional_blocks.discard(block)
         self._fingerprints[block] = self._verified_fingerprints.get((block, revision.digest), b"")
@@ -115,12 +119,16 @@ class TrainerBlocks:
     def start_check(self) -> ModelCheck:
         """Return a comparison of all blocks with what was written, for another thread to run."""
         self._finish_check()
-        self._check = ModelCheck(self._trainer.read_block, self._fingerprints)
+        self._check = ModelCheck(self._trainer.read_block, self._fingerprints, self._confirm_block)
         return self._check
 
     def prepare_training(self, block: int) -> None:
         self._require_restored_blocks()
         self._check_block(block)
+
+    def _confirm_block(self, block: int) -> bool:
+        confirm_block = getattr(self._trainer, "confirm_block", None)
+        return bool(confirm_block and block not in self._reset_blocks and confirm_block(block))
 
     def _check_block(self, block: int) -> None:
         """Precedes every change or training of `block`."""

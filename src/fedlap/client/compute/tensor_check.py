@@ -58,9 +58,13 @@ class ModelCheck:
     """
 
     def __init__(
-        self, read_block: Callable[[int], Iterable[BlockBits]], fingerprints: Sequence[bytes]
+        self,
+        read_block: Callable[[int], Iterable[BlockBits]],
+        fingerprints: Sequence[bytes],
+        confirm_block: Callable[[int], bool] = lambda _: False,
     ) -> None:
-        self._read_block = read_block
+        """If `confirm_block` returns True, the block still has its fingerprint and is not read."""
+        self._read_block, self._confirm_block = read_block, confirm_block
         self._unchecked_fingerprints = dict(enumerate(fingerprints))
         self._locks = [threading.Lock() for _ in fingerprints]
         self._corrupt_blocks: set[int] = set()
@@ -68,15 +72,14 @@ class ModelCheck:
     def check_block(self, block: int) -> None:
         with self._locks[block]:
             expected = self._unchecked_fingerprints.pop(block, None)
-            if expected is not None and self._read_fingerprint(block) != expected:
+            if expected is not None and not self._has_fingerprint(block, expected):
                 self._corrupt_blocks.add(block)
 
-    def _read_fingerprint(self, block: int) -> bytes | None:
-        """Return None if the read itself finds the block corrupt."""
+    def _has_fingerprint(self, block: int, expected: bytes) -> bool:
         try:
-            return compute_fingerprint(self._read_block(block))
+            return self._confirm_block(block) or compute_fingerprint(self._read_block(block)) == expected
         except IntegrityError:
-            return None
+            return False
 
     def check_all_blocks(self) -> set[int]:
         """Return the corrupt blocks."""

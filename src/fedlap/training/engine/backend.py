@@ -37,6 +37,8 @@ def _convert_errors() -> Iterator[None]:
 class EngineBackend:
     """Holds no weights: the engine reads and verifies the store's files in every pass."""
 
+    packs_examples = True
+
     def __init__(
         self,
         job: JobDescriptor,
@@ -87,6 +89,12 @@ class EngineBackend:
                 row_count = self._model.get_tensor(*slot).row_count
                 for first_row in range(0, row_count, _CHUNK_ROWS):
                     yield self._model.read_rows(*slot, first_row, min(_CHUNK_ROWS, row_count - first_row))
+
+    def confirm_block(self, block: int) -> bool:
+        with _convert_errors():
+            for slot in self._block_slots[block]:
+                self._model.verify_tensor(*slot)
+        return True
 
     def read_trained_values(self, block: int) -> Values:
         bits = get_block_values(self._job, block).gather_chunks(self.read_block(block))

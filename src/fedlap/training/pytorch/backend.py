@@ -26,6 +26,8 @@ _PRIVATE_ACTIVATION_FACTOR = 0.8
 class PyTorchBackend:
     """Revisions and file mappings are not copied: their large tensors are read and verified at every use."""
 
+    packs_examples = False
+
     def __init__(self, job: JobDescriptor, asset_directory: Path, read_block: BlockReader) -> None:
         self._job = job
         self._block_dtype: torch.dtype = getattr(torch, job.layout.dtype)
@@ -52,6 +54,10 @@ class PyTorchBackend:
     def read_block(self, block: int) -> Iterator[BlockBits]:
         for tensor in self._job.layout.blocks[block].tensors:
             yield from self.model.iterate_bits(tensor.name, self._block_dtype)
+
+    def confirm_block(self, block: int) -> bool:
+        """Resident tensors have no checksums."""
+        return False
 
     def read_trained_values(self, block: int) -> Values:
         self.model.add_stored_values(working_copy := self._create_working_copy(block))
