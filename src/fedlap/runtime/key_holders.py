@@ -79,6 +79,7 @@ class KeyHolderClient:
         self._operator_holds_keys = operator_holds_keys
         self._http: HttpClient | None = None
         self._start_times: list[float] = []
+        self._polls: dict[float, asyncio.Task[tuple[ReplicaReport, ...]]] = {}
         self._round_timeouts = {
             path: AdaptiveTimeout() for path in (api.CHECK_PATH, api.RELEASE_PATH, api.MASK_SUM_PATH)
         }
@@ -122,6 +123,8 @@ class KeyHolderClient:
         return time.monotonic() - self._start_times[0] if self._start_times else 0.0
 
     async def aclose(self) -> None:
+        for poll in self._polls.values():
+            poll.cancel()
         if self._http is not None:
             await self._http.close_connections()
 
@@ -142,6 +145,13 @@ class KeyHolderClient:
         self.grant_refusal = refusals[0] if 2 * len(refusals) > len(reports) else None
         self.refusal_count += self.grant_refusal is not None
         return reports
+
+    async def _poll_reports(self, timeout_seconds: float) -> tuple[ReplicaReport, ...]:
+        """Slow calls share a poll. It outlives them, because a cancelled request closes its connection."""
+        if (poll := self._polls.get(timeout_seconds)) is None:
+            poll = self._polls[timeout_seconds] = asyncio.create_task(self.get_reports(timeout_seconds))
+            poll.add_done_callback(lambda _: self._polls.pop(timeout_seconds))
+        return await asyncio.shield(poll)
 
     async def find_leader_id(self, timeout_seconds: float) -> str | None:
         """Return the leader of the highest epoch that some key holder follows or leads."""
@@ -258,7 +268,7 @@ class KeyHolderClient:
             interval_seconds = poll_seconds
             while True:
                 await asyncio.sleep(interval_seconds)
-                reports = await self.get_reports(interval_seconds)
+                reports = await self._poll_reports(interval_seconds)
                 if not any(report.replica for report in reports):
                     # This node's link may be congested, and the polls would take the request's bandwidth.
                     interval_seconds *= _POLL_BACKOFF_FACTOR
