@@ -8,7 +8,12 @@ from msgspec.structs import replace
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.evaluation.evaluation_sets import list_set_digests
-from fedlap.aggregation.masking.envelope import certify_envelope_key, open_envelope, seal_envelope
+from fedlap.aggregation.masking.envelope import (
+    certify_envelope_key,
+    load_private_key,
+    open_envelope,
+    seal_envelope,
+)
 from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
@@ -40,7 +45,7 @@ def plan_masking(job):
 
 def open_content(payload):
     header, envelope = bytes(payload[:HEADER_SIZE_BYTES]), bytes(payload[HEADER_SIZE_BYTES:PREFIX_SIZE_BYTES])
-    return open_envelope(envelope, _PRIVATE_KEY, _DIGEST, header)
+    return open_envelope(envelope, load_private_key(_PRIVATE_KEY), _DIGEST, header)
 
 
 def open_mask_seed(payload):

@@ -7,3 +7,5 @@
 | `deterministic/mutations.py`: `second_release`, `release_is_not_durable` | They patch the renamed lines | The key holders stage a change, and flush it afterwards |
 | Faults at the step `seal.selected` | No test changed, but the step now precedes the selection's requests, so a fault there hits the selection and the reduce | A masked round sends both together. `seal.range_reduced` still follows an acknowledged selection |
 | `aggregator/test_sum_privacy.py::test_a_site_s_sum_refuses_a_repeated_part_and_names_it` | The copy has a name that sorts last | The tree no longer rotates with the round, and the test needs the real aggregator as the root of its site |
+| `key_holder/test_mask_threads.py` | It waits for twice as many calls of the background threads | Each of the two takes half of the masks through all segments. The limits on the threads are unchanged |
+| `audit/test_privacy_checks.py`, the test of missing masks | It plants its zeros in `KeystreamReader` | The key holders read masks with it |

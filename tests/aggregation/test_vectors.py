@@ -18,7 +18,7 @@ from fedlap.aggregation.evaluation.evaluation_sets import (
     list_set_digests,
 )
 from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, encode_statistics
-from fedlap.aggregation.masking.envelope import is_envelope_key_certified, open_envelope
+from fedlap.aggregation.masking.envelope import is_envelope_key_certified, load_private_key, open_envelope
 from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.masking.range_candidates import compute_candidate_sums, compute_tag_table
@@ -78,7 +78,9 @@ def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
     header = MaskedHeader.parse(payload)
     assert (header, header.size_bytes) == (MaskedHeader(**vector["header"]), len(payload))
     envelope, private_key = payload[HEADER_SIZE_BYTES:PREFIX_SIZE_BYTES], VECTORS["envelope_private_key"]
-    content = open_envelope(envelope, private_key, VECTORS["descriptor_digest"], header.encode())
+    content = open_envelope(
+        envelope, load_private_key(private_key), VECTORS["descriptor_digest"], header.encode()
+    )
     assert msgspec.to_builtins(content) == vector["content"]
 
     trained = get_trained_values(header.parameter_count, header.stripe_count)

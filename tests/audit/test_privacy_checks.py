@@ -241,7 +241,9 @@ async def test_updates_without_a_mask(tmp_path, monkeypatch):
             await wait_until(lambda: History(tmp_path / "history").get_records(SpoolSampled))
 
     monkeypatch.setattr(masked_encoder.MaskedEncoder, "_generate_masks", generate_zeros)
-    monkeypatch.setattr(mask_sums, "generate_words", lambda seed, start, count, dtype: np.zeros(count, dtype))
+    monkeypatch.setattr(
+        mask_sums.KeystreamReader, "read_bytes", lambda reader, offset, output: output.fill(0)
+    )
     monkeypatch.setattr(
         range_check, "sample_words", lambda seed, indices, dtype: np.zeros(indices.size, dtype)
     )

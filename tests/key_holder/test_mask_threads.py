@@ -36,11 +36,11 @@ async def test_only_a_new_leader_sums_the_recorded_masks_on_more_than_two_thread
     await holders.start_job(parameter_count=2**21, upload_bits=16)
     segment_count = 1 + -(-holders.job.scheme.count_sums(2**21) // 2**19)
     assert segment_count > 3
-    for expected_count in (2, segment_count):
+    for expected_count, call_count in ((2, 2 * segment_count), (segment_count, segment_count)):
         holders._executor = executor = CountingExecutor()
         await holders.restart()
         if expected_count == 2:
             assert not await holders.cache.add_pending_masks(holders.leader.store.state)
             await holders.accept_updates(2)
-        await wait_until(lambda executor=executor: executor.call_count == segment_count)
+        await wait_until(lambda executor=executor, count=call_count: executor.call_count == count)
         assert executor.max_pending_count == expected_count

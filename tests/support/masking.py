@@ -5,7 +5,7 @@ import secrets
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masking.envelope import certify_envelope_key, open_envelope
+from fedlap.aggregation.masking.envelope import certify_envelope_key, load_private_key, open_envelope
 from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
 from fedlap.aggregation.masking.range_check import RangeSampler
 from fedlap.aggregation.privacy.accounting import compute_max_cost
@@ -109,4 +109,6 @@ class MaskedJob:
 
     def open_envelope(self, payload):
         header, envelope = payload[:HEADER_SIZE_BYTES], payload[HEADER_SIZE_BYTES:PREFIX_SIZE_BYTES]
-        return open_envelope(bytes(envelope), ENVELOPE_PRIVATE_KEY, self.digest, bytes(header))
+        return open_envelope(
+            bytes(envelope), load_private_key(ENVELOPE_PRIVATE_KEY), self.digest, bytes(header)
+        )

@@ -11,6 +11,7 @@ from fedlap.codec.ggml import KERNEL_TYPES, dequantise_to_bfloat16
 from fedlap.codec.grid import Segment
 from fedlap.codec.groups import GROUP_PARAMETERS
 from fedlap.codec.kernels import view_bytes, view_read_only
+from fedlap.codec.normals import transform_to_normals
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
 from fedlap.codec.sampling import (
@@ -41,6 +42,7 @@ def compile_kernels() -> None:
         add_candidate_samples(np.zeros((1, 64), np.uint32), np.zeros((2, 1), np.uint32), words, 0, 1)
         zero, values = np.float32(0), view_read_only(np.zeros(2), np.float32)
         add_rounded_levels(words, values, np.zeros(2, np.uint16), zero, zero)
+    transform_to_normals(np.zeros(3, np.uint64), np.empty(2))
     draws = np.zeros(1, np.uint32)
     add_samples(
         draws, combine_draws(draws, draws, 1), gather_words(packed, locate_samples(draws, 0, 1, 1), 12)

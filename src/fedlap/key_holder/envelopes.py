@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
-from fedlap.aggregation.masking.envelope import EnvelopeContent, open_envelope
+from fedlap.aggregation.masking.envelope import EnvelopeContent, load_private_key, open_envelope
 from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.masking.range_check import MaskSample, sample_mask
 from fedlap.key_holder.ledger import CheckedEnvelope
@@ -41,7 +41,7 @@ class EnvelopeChecker:
         get_confirmed_time: Callable[[], float],
     ) -> None:
         self._reference = reference
-        self._private_key = job.private_key
+        self._private_key = load_private_key(job.private_key)
         self._descriptor = descriptor
         self._verifier = verifier
         self._get_confirmed_time = get_confirmed_time

@@ -8,14 +8,15 @@ import numpy as np
 import psutil
 
 from fedlap.aggregation.evaluation.evaluation_sets import list_withheld_sums
-from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.keystream import KeystreamReader
 from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, count_summed_words
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.codec.ring import Words, add_words, get_word_dtype
 from fedlap.protocol.job import JobDescriptor
 
-# A segment stays in the processor's cache while many masks are added. Smaller ones cost more calls.
 SEGMENT_SIZE = 2**19
+# A chunk stays in the second-level cache while many masks are added. Smaller ones cost more calls.
+_CHUNK_SIZE = 2**16
 # A job has up to four rounds in memory.
 _MEMORY_SHARE_PER_ROUND = 1 / 8
 
@@ -28,12 +29,24 @@ class Mask(NamedTuple):
     set_index: int = 0
 
 
-def add_masks(sums: Words, start: int, masks: Iterable[Mask], sign: int = 1) -> None:
-    """Add `sign` times each of `masks` to `sums`, which begin at the sum `start`."""
-    for seed, sum_count, *_ in masks:
-        if (count := min(sum_count - start, sums.size)) > 0:
-            words = generate_words(seed, BLINDING_WORD_COUNT + start, count, sums.dtype)
-            add_words(sums[:count], words.view(np.uint8), 8 * sums.itemsize, sign)
+Readers = Mapping[Mask, KeystreamReader]
+
+
+def add_masks(
+    sums: Words, start: int, masks: Iterable[Mask], sign: int = 1, readers: Readers | None = None
+) -> None:
+    """Add `sign` times each of `masks` to `sums`, which begin at the sum `start`.
+
+    `readers` may have the reader of a mask with which the preceding sums were computed.
+    """
+    mask_readers = [(mask, (readers or {}).get(mask) or KeystreamReader(mask.seed)) for mask in masks]
+    buffer = np.empty(min(sums.size, _CHUNK_SIZE) * sums.itemsize, np.uint8)
+    for first in range(start, start + sums.size, _CHUNK_SIZE):
+        chunk = sums[first - start :][:_CHUNK_SIZE]
+        for mask, reader in mask_readers:
+            if (part := chunk[: max(mask.sum_count - first, 0)]).size:
+                reader.read_bytes((BLINDING_WORD_COUNT + first) * sums.itemsize, buffer[: part.nbytes])
+                add_words(part, buffer, 8 * sums.itemsize, sign)
 
 
 class MaskSegment:
@@ -60,11 +73,11 @@ class MaskSegment:
         self._masks: frozenset[Mask] = frozenset()
         self._lock = threading.Lock()
 
-    def add_masks(self, masks: frozenset[Mask]) -> None:
+    def add_masks(self, masks: frozenset[Mask], readers: Readers | None = None) -> None:
         if not self._is_cached:
             return
         with self._lock:
-            self._set_masks(self._masks | masks)
+            self._set_masks(self._masks | masks, readers)
             self._get_noise()
 
     def read_sums(self, masks: frozenset[Mask], released_count: int) -> Words:
@@ -81,14 +94,14 @@ class MaskSegment:
         words &= 2 ** self._job.get_masking().ring_bits - 1
         return words
 
-    def _set_masks(self, masks: frozenset[Mask]) -> Words:
+    def _set_masks(self, masks: frozenset[Mask], readers: Readers | None = None) -> Words:
         # An error leaves the segment empty: a partial sum must never be served.
         sums, self._sums, old_masks, self._masks = self._sums, None, self._masks, frozenset()
         if sums is None:
             # np.zeros would fault twice per page, because an addition reads before it writes.
             sums = np.full(self._size, 0, get_word_dtype(self._job.get_masking().ring_bits))
         add_masks(sums, self._start, old_masks - masks, -1)
-        add_masks(sums, self._start, masks - old_masks)
+        add_masks(sums, self._start, masks - old_masks, 1, readers)
         self._sums, self._masks = sums, masks
         return sums
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from fedlap.aggregation.masking.keystream import KeystreamReader
 from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, compute_check_digest
 from fedlap.codec.ring import Words
 from fedlap.key_holder.ledger import CheckedEnvelope, list_masks
@@ -17,6 +18,7 @@ from fedlap.key_holder.state import JobKeyRecord, KeyHolderState
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.runtime.tasks import run_all
 
 # Masks per pass of the background work, which a release may have to wait for.
 _MAX_PASS_MASKS = 64
@@ -96,22 +98,27 @@ class RoundCache:
             for digest in set(job.rounds[number].batches) - sums.read_batches:
                 sums.queue_masks(list_masks(await self.load_batch(digest)))
                 sums.read_batches.add(digest)
-            if masks := frozenset(sums.pending_masks[-_MAX_PASS_MASKS:]):
+            if masks := sums.pending_masks[-_MAX_PASS_MASKS:]:
                 del sums.pending_masks[-_MAX_PASS_MASKS:]
                 await self._add_masks(sums, masks, job.rounds[number].tag_key in self._inherited_keys)
                 return True
             self._inherited_keys.discard(job.rounds[number].tag_key)
         return False
 
-    async def _add_masks(self, sums: _RoundSums, masks: frozenset[Mask], is_urgent: bool) -> None:
-        segments = (sums.check_segment, *sums.segments)
-        slots = asyncio.Semaphore(len(segments) if is_urgent else _BACKGROUND_THREAD_COUNT)
+    async def _add_masks(self, sums: _RoundSums, masks: list[Mask], is_urgent: bool) -> None:
+        """Masks cost the least CPU time segment after segment. An urgent pass takes all segments at once."""
+        segments, run = (sums.check_segment, *sums.segments), asyncio.get_running_loop().run_in_executor
 
-        async def add_to_segment(segment: MaskSegment) -> None:
-            async with slots:
-                await asyncio.get_running_loop().run_in_executor(self._executor, segment.add_masks, masks)
+        async def add_in_order(part: frozenset[Mask]) -> None:
+            readers = {mask: KeystreamReader(mask.seed) for mask in part}
+            for segment in segments if part else ():
+                await run(self._executor, segment.add_masks, part, readers)
 
-        await asyncio.gather(*map(add_to_segment, segments))
+        if is_urgent:
+            await asyncio.gather(*(run(self._executor, x.add_masks, frozenset(masks)) for x in segments))
+        else:
+            count = min(_BACKGROUND_THREAD_COUNT, len(sums.segments))
+            await run_all(*(add_in_order(frozenset(masks[index::count])) for index in range(count)))
 
     async def compute_check_digest(self, job: JobKeyRecord, round_number: int, masks: frozenset[Mask]) -> str:
         """It skips the executor's queue: only the masks that were not summed ahead cost anything."""

@@ -26,6 +26,11 @@ class EnvelopeContent(Message, frozen=True):
     """Of the masked words of the client's own evaluation set."""
 
 
+def load_private_key(private_key: str) -> X25519PrivateKey:
+    """This derives the public key, which costs half as much as opening an envelope."""
+    return X25519PrivateKey.from_private_bytes(bytes.fromhex(private_key))
+
+
 def _create_info(descriptor_digest: str, header: bytes) -> bytes:
     return b"fedlap envelope 1" + bytes.fromhex(descriptor_digest) + header
 
@@ -40,9 +45,8 @@ def seal_envelope(content: EnvelopeContent, public_key: str, descriptor_digest: 
 
 
 def open_envelope(
-    envelope: bytes, private_key: str, descriptor_digest: str, header: bytes
+    envelope: bytes, key: X25519PrivateKey, descriptor_digest: str, header: bytes
 ) -> EnvelopeContent:
-    key = X25519PrivateKey.from_private_bytes(bytes.fromhex(private_key))
     try:
         plaintext = _SUITE.decrypt(envelope, key, _create_info(descriptor_digest, header))
         return decode_message(plaintext, EnvelopeContent)
@@ -56,8 +60,7 @@ def _create_signed_message(job_id: str, public_key: str) -> bytes:
 
 
 def certify_envelope_key(identity_key: Ed25519PrivateKey, job_id: str, private_key: str) -> EnvelopeKey:
-    key = X25519PrivateKey.from_private_bytes(bytes.fromhex(private_key))
-    public_key = key.public_key().public_bytes_raw().hex()
+    public_key = load_private_key(private_key).public_key().public_bytes_raw().hex()
     return EnvelopeKey(public_key, identity_key.sign(_create_signed_message(job_id, public_key)).hex())
 
 
