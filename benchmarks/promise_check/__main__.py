@@ -24,6 +24,7 @@ def run_locally(
     block_parameters: int = 20_001,
     overlap: bool = True,
     secure_aggregation: bool = True,
+    budget_period: bool = False,
     fault_seconds: float = 120.0,
     base_port: int = 7400,
 ) -> None:
@@ -33,6 +34,7 @@ def run_locally(
 
     run = RunDirectory(directory.absolute())
     settings = {"overlap": overlap, "secure_aggregation": secure_aggregation}
+    settings["periods"] = ["2000-01"] if budget_period else []
     scenario = job.create_scenario(
         rounds, clients_per_round, coordinators, seed, block_parameters, **settings
     )
@@ -55,6 +57,14 @@ def run_server(node_directory: Path, record_directory: Path, rounds: int = 20) -
 
     with record_errors(record_directory):
         server.run_server(node_directory, record_directory, rounds)
+
+
+@app.command("issuer", hidden=True)
+def run_issuer(node_directory: Path, record_directory: Path) -> None:
+    from fedlap.operations.roles import run_node
+
+    with record_errors(record_directory):
+        run_node(node_directory)
 
 
 @app.command("damage")

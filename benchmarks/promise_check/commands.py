@@ -20,14 +20,13 @@ def check_commands(
     """
     for command in commands:
         # RefusalChecker verifies the budget refusals.
-        if (
-            command.phase is None
-            and command.status not in _UNANSWERED_STATUSES
-            and not command.is_budget_refusal
-        ):
+        is_explained = command.is_budget_refusal or command.has_lost_budget
+        if command.phase is None and command.status not in _UNANSWERED_STATUSES and not is_explained:
             yield f"{command.action} of {command.job_id} was refused with {command.status}: {command.message}"
+    # After a restore, the service copies the later revocations from the aggregators.
+    service_actions = {"revoke" for entry in state.audit_log if entry["action"] == "restore"}
     for entry in state.audit_log:
-        if entry["actor"]["role"] == "service":
+        if entry["actor"]["role"] == "service" and entry["action"] not in service_actions:
             yield f"the service itself did {entry['action']} {entry['target']} {entry.get('detail')}"
     for job_id in {command.job_id for command in commands}:
         job_commands = [command for command in commands if command.job_id == job_id]

@@ -10,7 +10,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.promise_check.job import SYNTHETIC_SHARD_COUNT
+from benchmarks.promise_check.evaluations import compute_device_loss
+from benchmarks.promise_check.job import SYNTHETIC_SHARD_COUNT, get_attributes
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.runtime.node import run_until_signalled
@@ -54,7 +55,10 @@ class RandomTrainer:
         return RoundResult(self._delta.astype(np.float32), 1, 1.0)
 
     def evaluate_held_out(self):
-        return None
+        return compute_device_loss(hashlib.sha256(bits).hexdigest() for bits in self._blocks)
+
+    def select_periods(self, periods):
+        pass
 
 
 def run_device(profile_path: Path, directory: Path, record_directory: Path) -> None:
@@ -69,7 +73,12 @@ def run_device(profile_path: Path, directory: Path, record_directory: Path) -> N
             record = replace(record, model_digest=compute_model_digest(digests))
         writer.flush_records(record)
 
-    phone = PhoneSpec(client_id=profile_path.stem, token=profile.token, privacy=profile.privacy)
+    phone = PhoneSpec(
+        client_id=profile_path.stem,
+        token=profile.token,
+        privacy=profile.privacy,
+        attributes=get_attributes(profile_path.stem),
+    )
     worker = _create_worker_spec(profile, _BEHAVIOUR, directory, record_directory)
     device = TrainingDevice(worker, phone, lambda: trainer)
     run_until_signalled(Population(worker, [phone], lambda *_: device, write_record).run_phones())
@@ -84,6 +93,7 @@ def run_synthetic_clients(cluster_directory: Path, shard: int, record_directory:
                 client_id=path.stem,
                 token=profile.token,
                 privacy=profile.privacy,
+                attributes=get_attributes(path.stem),
                 train_seconds=_UNEVEN_BEHAVIOUR.train_seconds * generator.lognormvariate(0, 0.4),
                 example_count=math.ceil(
                     _UNEVEN_BEHAVIOUR.median_example_count * generator.lognormvariate(0, 1)

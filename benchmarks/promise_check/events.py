@@ -1,5 +1,6 @@
 """What operators did and were told. The clients' and servers' records are in fedlap.simulation.history."""
 
+import re
 import secrets
 from collections.abc import Iterable
 from operator import attrgetter
@@ -8,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 ENDED_PHASES = ("finished", "cancelled")
+_BUDGET_PATTERN = "also covers|covers all jobs"
 _FILE_SUFFIX = ".events.jsonl"
 _FILE_NAME = secrets.token_hex(6) + _FILE_SUFFIX
 
@@ -33,10 +35,21 @@ class CommandEnded(_Event, frozen=True):
     message: str = ""
     origin_id: str = ""
     """The job that a submission continues."""
+    spec: dict = msgspec.field(default_factory=dict)
+    """That of a submission."""
+    sources: tuple[str, ...] = ()
+    """As JOB@VERSION: a submission's baseline, if any, and then its origin or candidate."""
+    after_job_id: str = ""
 
     @property
     def is_budget_refusal(self) -> bool:
-        return self.action == "submit" and self.status == 400 and "also covers" in self.message
+        return (
+            self.action == "submit" and self.status == 400 and bool(re.search(_BUDGET_PATTERN, self.message))
+        )
+
+    @property
+    def has_lost_budget(self) -> bool:
+        return self.action == "resume" and self.status == 409 and "spent or reserved" in self.message
 
 
 class BackupCreated(_Event, frozen=True):
@@ -56,7 +69,54 @@ class StateCollected(_Event, frozen=True):
     audit_log: list[dict]
 
 
-Event = CommandEnded | BackupCreated | BackupRestored | StateCollected
+class SiteLost(_Event, frozen=True):
+    """A site was down, a remaining coordinator and key holder restarted, and the site returned."""
+
+    restart_time: float
+    """When both had been killed."""
+    return_time: float
+    unexcluded_ids: tuple[str, ...]
+    """Those that the leaders had to exclude before the restarts, and did not."""
+    unready_ids: tuple[str, ...]
+    """The replicas that neither led nor followed at the end."""
+
+
+class EnrolmentEnded(_Event, frozen=True):
+    start_time: float
+    client_id: str
+    subject: str | None
+    """That of the token and the credential. None for a refusal."""
+    message: str = ""
+
+
+class TokenUsed(_Event, frozen=True):
+    """An aggregator answered a request without a ticket: 403 if it admitted the token."""
+
+    start_time: float
+    client_id: str
+    url: str
+    status: int
+    issue_start_time: float
+    issue_end_time: float
+
+
+class DeviceRevoked(_Event, frozen=True):
+    """An urgent revocation started, or succeeded."""
+
+    client_id: str
+    is_confirmed: bool
+
+
+Event = (
+    CommandEnded
+    | BackupCreated
+    | BackupRestored
+    | StateCollected
+    | SiteLost
+    | EnrolmentEnded
+    | TokenUsed
+    | DeviceRevoked
+)
 
 
 def write_event(record_directory: Path, event: Event) -> None:

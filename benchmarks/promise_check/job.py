@@ -59,6 +59,11 @@ def _count_population(clients_per_round: int) -> int:
     )
 
 
+def get_attributes(client_id: str) -> dict[str, int]:
+    """Raw clients report none, so no job with an eligibility may assign them."""
+    return {} if client_id in RAW_CLIENT_IDS else {"half": int(client_id.rpartition("-")[2]) % 2}
+
+
 def write_profiles(cluster_directory: Path, clients_per_round: int) -> None:
     """Also keep every job from expiring, because the check reads them all at the end."""
     for peer in load_topology(cluster_directory).coordinators:
@@ -129,6 +134,10 @@ class JobCollector:
         while page := json.loads(self._read_path(f"{AUDIT_LOG_PATH}?start={len(entries)}"))["entries"]:
             entries += page
         chains = {job["job_id"]: job["manifest_digests"] for job in jobs}
+        for job in jobs:
+            if result := job["quality"].get("comparison"):
+                figures = (result[key] for key in ("client_count", "difference", "improved_share"))
+                self._writer.flush_records(records.EvaluationPublished(time.time(), job["job_id"], *figures))
         write_event(self._record_directory, StateCollected(time.time(), chains, entries))
         if stuck_jobs := [job for job in jobs if job["phase"] not in ENDED_PHASES]:
             raise CheckError(f"job {stuck_jobs[0]['job_id']} is stuck: {stuck_jobs[0]['reason']}")

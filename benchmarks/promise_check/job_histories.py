@@ -83,6 +83,8 @@ def _assign_records(history: History, all_ids: list[str]) -> Iterator[tuple[str,
             case records.ReleaseServed() | records.MaskSumServed():
                 if record.descriptor_digest in job_ids:  # Otherwise the job is lost, which the audit reports.
                     yield job_ids[record.descriptor_digest], record
+            case records.EvaluationPublished():
+                yield record.job_id, record
             case records.RoundTrained():
                 yield find_open_job(record.client_id, record.start_time), record
             case records.TimedRecord(client_id=client_id) if not isinstance(record, records.PresenceChanged):

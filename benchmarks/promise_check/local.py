@@ -8,8 +8,11 @@ import random
 import shutil
 import signal
 import time
+from collections.abc import Callable
 
 from benchmarks.promise_check import backups, job
+from benchmarks.promise_check.enrolment import EnrolledDevices, create_issuer
+from benchmarks.promise_check.events import SiteLost, write_event
 from benchmarks.promise_check.http_requests import CheckError, Requester, record_errors
 from benchmarks.promise_check.operators import Operator
 from benchmarks.promise_check.server import choose_triggers, record_damage, record_restart
@@ -23,6 +26,7 @@ from fedlap.operations.cluster.provisioning import (
 from fedlap.operations.custody.key_holders import PolicyOptions
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH
 from fedlap.replication.state_files import read_record
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.audit.replicas import watch_replicas
 from fedlap.simulation.audit.spools import watch_spools
 from fedlap.simulation.faults import disks
@@ -42,9 +46,11 @@ _STEP_ACTIONS = ("kill", "pause", "pause", "wipe_disk", "restore_old_disk")
 _GROUPS = (
     *("coordinator leader",) * 4,
     *("key-holder leader", "coordinator", "key-holder", "aggregator", "device") * 2,
-    *("coordinators", "key-holders", "devices", "all"),
+    *("coordinators", "key-holders", "devices", "all", "issuer", "issuer", "site", "site"),
 )
 _REPLICA_ROLES = ("coordinator", "key-holder")
+_SITES = ("a", "b", "c")
+_SITE_LOSS_INTERVAL_SECONDS = 60.0
 _MAX_PROGRESS_WAIT_SECONDS = 15.0
 _DEPOSED_SECONDS = 3.0
 _RESTORED_SECONDS = 5.0
@@ -78,10 +84,18 @@ class LocalRun:
         self._damage_lock = asyncio.Lock()
         self._fault_tasks: asyncio.TaskGroup | None = None
         policy = scenario.create_policy()
+        period = "month" if scenario.create_job_spec().periods else None
         options = PolicyOptions(
-            policy.min_sum_size, 0, policy.allow_plain_updates, policy.job_epsilon, math.inf
+            policy.min_sum_size, 0, policy.allow_plain_updates, policy.job_epsilon, math.inf, period
         )
-        create_cluster(cluster, str(scenario.cluster.coordinators), "3", base_port, policy_options=options)
+        create_cluster(
+            cluster,
+            str(scenario.cluster.coordinators),
+            "3",
+            base_port,
+            policy_options=options,
+            sites=",".join(_SITES),
+        )
         job.write_profiles(cluster, scenario.fleet.clients_per_round)
         run.log_directory.mkdir()
         compile_kernels()  # Otherwise each process compiles them, which outlasts the timeouts.
@@ -90,12 +104,17 @@ class LocalRun:
             for role, name in zip(_REPLICA_ROLES, ("", KEY_HOLDER_DIRECTORY_NAME), strict=True)
         }
         self._members: list[Member] = []
+        self._sites: dict[str, list[Member]] = {site: [] for site in _SITES}
         for peer in (peer for topology in list_topologies(cluster) for peer in topology.peers):
             role = peer.node_id.rpartition("-")[0].replace("-", "_")
             plan = ServerPlan(
                 node_id=peer.node_id, role=role, host_index=0, address=peer.host, port=peer.port, url=peer.url
             )
             self._members.append(Server(plan, run, run.scratch_directory, None))
+            self._sites[peer.site].append(self._members[-1])
+        self._members.append(issuer := ClientProcess("issuer", run, "issuer", path := create_issuer(cluster)))
+        issuer.data_directory = path / "data"
+        issuer.data_directory.mkdir(exist_ok=True)
         for name in job.DEVICE_IDS:
             arguments = ("device", cluster / f"{name}.toml", run.scratch_directory / name)
             self._members.append(ClientProcess(name, run, *arguments))
@@ -128,7 +147,9 @@ class LocalRun:
     async def _run_phases(self, fault_seconds: float) -> None:
         await job.submit_job(self._run.cluster_directory, self._scenario)
         async with Operator(*self._directories).send_random_commands():
-            await self._inject_faults(fault_seconds)
+            await run_until_first_exit(
+                self._inject_faults(fault_seconds), EnrolledDevices(*self._directories).run_devices()
+            )
         await asyncio.to_thread(job.JobCollector(*self._directories).collect_evidence)
         await self._restore_backup()
         async with (operator := Operator(*self._directories)).send_random_commands():
@@ -182,7 +203,9 @@ class LocalRun:
         for member in (self._raw_clients, *coordinators):
             await self._start_process(member)
 
-    async def _wait_for_versions(self, version_count: int) -> None:
+    async def _wait_for_versions(
+        self, version_count: int, timeout_seconds: float = _MAX_PROGRESS_WAIT_SECONDS
+    ) -> None:
         def count_versions() -> int:
             records = self._follower.iterate_new_records()
             self._version_digests.update(
@@ -192,7 +215,7 @@ class LocalRun:
 
         expected_count, end_time = (
             count_versions() + version_count,
-            time.monotonic() + _MAX_PROGRESS_WAIT_SECONDS,
+            time.monotonic() + timeout_seconds,
         )
         while count_versions() < expected_count and time.monotonic() < end_time:
             await asyncio.sleep(0.05)
@@ -224,6 +247,64 @@ class LocalRun:
                             member, action if can_hang else "pause", self._random.uniform(0.2, 4)
                         )
             self._fault_tasks = None
+        for _ in range(
+            math.ceil(duration_seconds / _SITE_LOSS_INTERVAL_SECONDS) if len(coordinators) > 1 else 0
+        ):
+            await self._lose_site()
+
+    async def _lose_site(self) -> None:
+        """While a site is excluded, restart a remaining replica of each role. Disks may be old or empty."""
+        await self._wait_for_replicas()
+        site = self._random.choice(list(self._sites.values()))
+        self._writer.flush_records(FaultStarted(time.time(), 0, "lose site", tuple(x.name for x in site)))
+        for member in site:
+            await self._kill_process(member)
+        survivors, unexcluded_ids = [], []
+        for role in _REPLICA_ROLES:
+            replicas = self._list_members(role)
+            remaining = [member for member in replicas if member not in site]
+            survivors.append(self._random.choice(remaining))
+            if len(remaining) == len(replicas) // 2 + 1:
+                lacking = await self._wait_for_statuses(remaining, lambda x: x.get("is_exclusion_complete"))
+                unexcluded_ids += [member.name for member in replicas if lacking and member in site]
+        await self._restart_members(survivors)
+        restart_time = time.time()
+        await self._wait_for_versions(3, job.STALL_LIMIT_SECONDS)
+        return_time = time.time()
+        await self._restart_members(site)
+        unready_ids = await self._wait_for_replicas()
+        event = SiteLost(time.time(), restart_time, return_time, tuple(unexcluded_ids), unready_ids)
+        write_event(self._directories[1], event)
+
+    async def _restart_members(self, members: list[Member]) -> None:
+        for member in members:
+            await self._kill_process(member)
+        for member in members:
+            member.fault_count += 1
+        actions = ("kill", "wipe_disk", "restore_old_disk")
+        await asyncio.gather(
+            *(self._inject_fault(x, self._random.choice(actions), 0.0, "site") for x in members)
+        )
+
+    async def _wait_for_replicas(self) -> tuple[str, ...]:
+        replicas = [member for role in _REPLICA_ROLES for member in self._list_members(role)]
+        return await self._wait_for_statuses(
+            replicas, lambda status: status["role"] != "recovering" and not status.get("excluded_ids")
+        )
+
+    async def _wait_for_statuses(
+        self, replicas: list[Member], predicate: Callable[[dict], bool]
+    ) -> tuple[str, ...]:
+        """Return the names of the replicas whose status does not meet `predicate` after the stall limit."""
+        end_time = time.monotonic() + job.STALL_LIMIT_SECONDS
+        while True:
+            for member in (member for member in replicas if member.has_exited):
+                raise CheckError(member.describe_exit())
+            statuses = {member.name: await self._fetch_replica_status(member) for member in replicas}
+            names = tuple(name for name, status in statuses.items() if not (status and predicate(status)))
+            if not names or time.monotonic() > end_time:
+                return names
+            await asyncio.sleep(0.2)
 
     def _start_fault(self, member: Member, action: str, duration_seconds: float, step: str = "") -> None:
         member.fault_count += 1
@@ -256,6 +337,8 @@ class LocalRun:
         if group.endswith(" leader"):
             replicas = self._list_members(group.split()[0])
             members = [member for member in replicas if await self._fetch_replica_role(member) == "leader"]
+        elif group == "site":
+            members = self._random.choice(list(self._sites.values()))
         elif group == "all" or group.endswith("s"):
             members = self._list_members("" if group == "all" else group[:-1])
         else:
@@ -263,13 +346,16 @@ class LocalRun:
         return [member for member in self._random.sample(members, len(members)) if not member.fault_count]
 
     async def _fetch_replica_role(self, member: Member) -> str | None:
-        """Return the role that a replica without a fault reports, if it answers."""
+        return (await self._fetch_replica_status(member) or {}).get("role")
+
+    async def _fetch_replica_status(self, member: Member) -> dict | None:
+        """Return what a replica without a fault reports, if it answers."""
         if member.fault_count or (requester := self._requesters.get(_get_role_name(member))) is None:
             return None
         status, body = await asyncio.to_thread(
             requester.send_request, "GET", member.plan.url + NODE_STATUS_PATH
         )
-        return json.loads(body)["replica"]["role"] if status == 200 else None
+        return json.loads(body)["replica"] if status == 200 else None
 
     async def _limit_action(self, member: Member, action: str) -> str:
         """Keep the damaged replicas of a role a minority, as the fault model requires. Mark a new one."""

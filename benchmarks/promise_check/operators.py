@@ -19,10 +19,24 @@ from fedlap.protocol.operator_messages import JOBS_PATH
 SUBMISSION_FILE_NAME = "submission.json"
 _ACTION_WEIGHTS = {"get": 60, "resume": 35, "pause": 2, "cancel": 0.5}
 _THREADS_PER_COORDINATOR = 3
-_MAX_OPEN_JOBS = 2
-_NEW_JOB_SHARE = 0.3
+_MAX_OPEN_JOBS = 3
+_SUBMISSION_WEIGHTS = {"continuation": 4, "new": 2, "eligible": 2, "evaluation": 2}
+_AFTER_JOB_SHARE = 0.15
+# Without a budget period, an evaluation has an account of its own.
+_EVALUATION_EPSILON = 4
 # Longer than any pause of a node, so that a deposed leader finds requests when it continues.
 _TIMEOUT_SECONDS = 30.0
+
+
+def _describe_submission(body: dict) -> dict:
+    spec, origin = body["spec"], body.get("origin")
+    sources = [f"{origin['job_id']}@{origin['version']}"] if origin else [spec["baseline"], spec["candidate"]]
+    return {
+        "origin_id": origin["job_id"] if origin else "",
+        "spec": spec,
+        "sources": tuple(filter(None, sources)),
+        "after_job_id": body.get("after_job_id") or "",
+    }
 
 
 class Operator:
@@ -77,10 +91,12 @@ class Operator:
             outcome = {"phase": match[1]}
         else:
             outcome = {"message": reply.get("message", "")}
-        if body and "origin" in body:
-            outcome["origin_id"] = body["origin"]["job_id"]
+        if body:
+            outcome |= _describe_submission(body)
         event = CommandEnded(time.time(), start_time, subject, url, action, job_id, status, **outcome)
         write_event(self._record_directory, event)
+        if event.has_lost_budget:
+            self.send_command(url, "cancel", job_id)
         return status
 
     def _send_until_stopped(self, url: str, is_stopped: threading.Event) -> None:
@@ -98,24 +114,42 @@ class Operator:
                 if status == 200:
                     self._jobs = json.loads(data)["jobs"]
 
-    def _create_submission(self, origin: dict) -> dict:
-        """Continue `origin`, even if it still runs or another job has continued it, or else start anew."""
-        body, job_id = json.loads(self._submission_path.read_bytes()), f"job-{secrets.token_hex(4)}"
-        if random.random() < _NEW_JOB_SHARE:
-            return body | {"job_id": job_id}
-        reference = {"job_id": origin["job_id"], "version": random.randint(0, origin["latest_version"])}
-        return {"job_id": job_id, "spec": body["spec"] | {"privacy_epsilon": None}, "origin": reference}
+    def _create_submission(self, jobs: list[dict]) -> dict:
+        """Continue or evaluate any job, even if it still runs or has been continued, or else start anew."""
+        body = json.loads(self._submission_path.read_bytes()) | {"job_id": f"job-{secrets.token_hex(4)}"}
+        origin, spec = random.choice([job for job in jobs if job["spec"]["kind"] == "training"]), body["spec"]
+        versions = [random.randint(0, origin["latest_version"]) for _ in range(2)]
+        if spec["periods"]:
+            # Later jobs name later months, so that some have budget left.
+            months = {len(jobs) // 3 + random.randrange(3) for _ in range(2)}
+            spec["periods"] = sorted(f"{2000 + month // 12}-{month % 12 + 1:02}" for month in months)
+        if random.random() < _AFTER_JOB_SHARE:
+            body["after_job_id"] = jobs[-1]["job_id"]
+        (kind,) = random.choices(list(_SUBMISSION_WEIGHTS), list(_SUBMISSION_WEIGHTS.values()))
+        if spec["secure_aggregation"] and all(job["spec"]["kind"] == "training" for job in jobs):
+            kind = "evaluation"  # Every run has one.
+        if kind == "eligible":
+            spec |= {"eligibility": {"half": random.randrange(2)}, "fleet_size": spec["fleet_size"] // 2}
+        elif kind == "continuation":
+            spec["privacy_epsilon"], body["model"] = None, None
+            body["origin"] = {"job_id": origin["job_id"], "version": versions[0]}
+        elif kind == "evaluation" and spec["secure_aggregation"]:
+            spec["baseline"], spec["candidate"] = (f"{origin['job_id']}@{version}" for version in versions)
+            spec |= {"kind": "evaluation", "rounds": 1, "privacy_epsilon": _EVALUATION_EPSILON}
+            body["model"] = None
+        return body
 
     def _send_random_command(self, url: str, connection) -> None:
         if not (jobs := self._jobs):
             return
         open_jobs = [job for job in jobs if job["phase"] not in ENDED_PHASES]
         if len(open_jobs) < _MAX_OPEN_JOBS and random.random() < 0.3:
-            body = self._create_submission(random.choice(jobs))
+            body = self._create_submission(jobs)
             if self.send_command(url, "submit", body["job_id"], body, connection) == 200:
                 self.has_submitted.set()
             return
-        job = open_jobs[0] if open_jobs and random.random() < 0.8 else random.choice(jobs)
+        job = random.choice(open_jobs if open_jobs and random.random() < 0.8 else jobs)
         (action,) = random.choices(list(_ACTION_WEIGHTS), list(_ACTION_WEIGHTS.values()))
-        if (action, job) != ("cancel", jobs[0]):  # Every run finishes at least its first job.
+        # Every run finishes at least its first job of each kind.
+        if action != "cancel" or job is not next(x for x in jobs if x["spec"]["kind"] == job["spec"]["kind"]):
             self.send_command(url, action, job["job_id"], connection=connection)

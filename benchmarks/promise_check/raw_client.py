@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import random
 import secrets
 import threading
@@ -12,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.promise_check.enrolment import BOOTSTRAP_FILE_NAME, LIFETIME_SECONDS, enrol_device
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload, record_errors
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata, UpdateTerms
@@ -44,7 +46,11 @@ class RawClient:
     def __init__(self, profile_path: Path, record_directory: Path, has_extreme_reports: bool) -> None:
         self._requester = Requester(profile_path)
         self._credential = load_access_profile(profile_path).privacy.credential
-        self._record_directory = record_directory
+        self._issued_credential = (self._credential, 0.0)
+        """The latest one from the issuer, and the time of its request."""
+        self._expiry_times: dict[str, float] = {}
+        """Of an update's credential, by the update's digest."""
+        self._cluster_directory, self._record_directory = profile_path.parent, record_directory
         self._writer = HistoryWriter(record_directory, "raw")
         self._archive = PayloadArchive(record_directory)
         self._has_extreme_reports = has_extreme_reports
@@ -65,6 +71,23 @@ class RawClient:
         )
         self._start_thread(self._follow_job)
         self._start_thread(self._replay_requests)
+        if (self._cluster_directory / BOOTSTRAP_FILE_NAME).exists():
+            self._start_thread(asyncio.run, self._renew_credential())
+
+    async def _renew_credential(self) -> None:
+        """No renewal may give the client a new budget, or a second update in a round."""
+        while True:
+            start_time, client_id = time.time(), self._requester.client_id
+            if profile := await enrol_device(self._cluster_directory, self._record_directory, client_id):
+                self._issued_credential = profile.privacy.credential, start_time
+            await asyncio.sleep(1.0)
+
+    def _choose_credential(self) -> tuple[str, float]:
+        """Return the enrolment's credential or a recent one of the issuer, and its earliest expiry."""
+        credential, issue_time = self._issued_credential
+        if time.time() < issue_time + LIFETIME_SECONDS / 4 and self._random.random() < 0.7:
+            return credential, issue_time + LIFETIME_SECONDS - 1
+        return self._credential, math.inf
 
     def _start_thread(self, function, *arguments) -> None:
         def run_function() -> None:
@@ -146,7 +169,7 @@ class RawClient:
 
     def _create_update(self, task: _Task, is_defective: bool = False) -> Upload:
         assignment, job, scheme = task
-        number = assignment["round"]
+        number, (credential, expiry_time) = assignment["round"], self._choose_credential()
         terms = UpdateTerms(round=number, base_digest=assignment["base_digest"])
         metadata = UpdateMetadata(
             terms=terms,
@@ -154,7 +177,7 @@ class RawClient:
             step_count=(step_count := job.spec.local_steps - self._random.randrange(2)),
             allowed_step_count=step_count,
             weight=self._random.randint(1, job.max_update_weight),
-            credential=self._credential,
+            credential=credential,
             statistics=ClientStatistics(train_loss=1e308 if self._has_extreme_reports else 1.0),
         )
         order = get_upload_order(job.count_parameters(number), job.masking and job.stripe_count)
@@ -174,6 +197,7 @@ class RawClient:
             data = defective.prefix + data[len(defective.prefix) : defective.size_bytes]
             record = replace(record, digest=defective.digest, defect=defect)
         self._writer.flush_records(record)
+        self._expiry_times[record.digest] = expiry_time
         self._updates.append(upload := Upload(number, assignment["ticket"], record.digest, bytes(data)))
         return upload
 
@@ -216,6 +240,8 @@ class RawClient:
             # A credential whose update failed the range check has no second try in that round.
             # RefusalChecker verifies each "budget" answer.
             expected_reasons = ("budget", "repeated") if behaviour == "invalid" else ("budget",)
+            if time.time() > self._expiry_times[update.digest]:
+                expected_reasons += ("envelope",)
             if reply.get("status") == "invalid" and reply["reason"] not in expected_reasons:
                 raise CheckError(f"the valid update {update.digest} was answered {reply}")
 

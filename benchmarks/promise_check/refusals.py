@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 from benchmarks.promise_check.events import CommandEnded, Event, StateCollected, find_end_times
 from fedlap.aggregation.privacy.accounting import compute_max_cost
@@ -17,11 +18,17 @@ from fedlap.simulation.audit.masking import get_norm_share
 from fedlap.simulation.history import AssignmentReceived, UploadAnswered
 from fedlap.simulation.history_files import History
 
-# The planner may refuse a continuation if clients have less than 5% of their budgets left.
-_MIN_SPENT_SHARE = 0.95
+# The planner does not count a client with less than this share of a job's budget left.
+_MIN_REMAINING_SHARE = 0.05
 _RELATIVE_TOLERANCE = 1e-9
 # One released round, and two open ones.
 _MAX_UNCOMMITTED_ROUNDS = 3
+
+
+class _Limit(NamedTuple):
+    ledgers: dict[str, Ledger]
+    """By job id: the jobs whose costs count against it."""
+    epsilon: float
 
 
 def _exceeds_budget(cost: float, epsilon: float) -> bool:
@@ -48,7 +55,7 @@ class RefusalChecker:
 
     def check_refusals(self, replica_count: int, clock_tolerance_seconds: float) -> Iterator[str]:
         for job_id, ledger in self._ledgers.items():
-            end_time = self._find_end_time(job_id, replica_count) - clock_tolerance_seconds
+            end_time = self.find_end_time(job_id, replica_count) - clock_tolerance_seconds
             for answer in self._histories[job_id].get_records(UploadAnswered):
                 subject = f"the round {answer.round} update of {answer.client_id} in job {job_id}"
                 if answer.status == "job_ended" and answer.time < end_time:
@@ -57,7 +64,9 @@ class RefusalChecker:
                     yield f"{subject} was refused with 'budget', but the client can pay for it"
         for command in self._commands:
             if command.is_budget_refusal and not self._is_account_spent(command):
-                yield f"the continuation of {command.origin_id} was refused, but its account has budget left"
+                yield f"the submission of {command.job_id} was refused, but its clients have budget left"
+            elif command.has_lost_budget and not self._has_later_rival(command):
+                yield f"{command.job_id} could not resume, but no later job shares its budget"
 
     def check_replays(self) -> Iterator[str]:
         """The replay follows the first collected state. Aggregators must know the outcome of every job."""
@@ -75,7 +84,7 @@ class RefusalChecker:
                             "that was answered counted"
                         )
 
-    def _find_end_time(self, job_id: str, replica_count: int) -> float:
+    def find_end_time(self, job_id: str, replica_count: int) -> float:
         """Return the earliest time at which the job can have been finished or cancelled."""
         ledger = self._ledgers[job_id]
         if len(ledger.versions) > ledger.job.spec.rounds:
@@ -83,24 +92,45 @@ class RefusalChecker:
             return majority_times[ledger.versions[-1].digest]
         return command.start_time if (command := self._effects.get(("cancel", job_id))) else math.inf
 
-    def _list_account_jobs(self, ledger: Ledger | None) -> dict[str, Ledger]:
-        if ledger is None or ledger.job.guarantee is None:
-            return {}
-        return {
-            job_id: other
-            for job_id, other in self._ledgers.items()
-            if other.job.guarantee and other.job.guarantee.account == ledger.job.guarantee.account
-        }
+    def _list_limits(self, account: str, epsilon: float, periods: Sequence[str]) -> Iterator[_Limit]:
+        """Yield each budget that a job draws on. Only a policy with periods has a total limit."""
+        ledgers = {job_id: item for job_id, item in self._ledgers.items() if item.job.guarantee}
+        for period in periods or [None]:
+            if period:
+                sharing = {
+                    job_id: item for job_id, item in ledgers.items() if period in item.job.spec.periods
+                }
+                yield _Limit(sharing, DEFAULT_EPSILON)
+            else:
+                sharing = ledgers
+            yield _Limit(
+                {key: x for key, x in sharing.items() if x.job.guarantee.account == account}, epsilon
+            )
 
     def _is_budget_spent(self, ledger: Ledger, answer: UploadAnswered) -> bool:
+        if (guarantee := ledger.job.guarantee) is None:
+            return False
+        round_count = len(self._list_charged_norms(ledger, ledger, answer))
+        return _exceeds_budget(round_count * guarantee.budget_per_round, guarantee.epsilon) or any(
+            _exceeds_budget(
+                sum(
+                    compute_squared_sensitivity(other.job, norms)
+                    for other in limit.ledgers.values()
+                    if (norms := self._list_charged_norms(other, ledger, answer))
+                ),
+                limit.epsilon,
+            )
+            for limit in self._list_limits(guarantee.account, guarantee.epsilon, ledger.job.spec.periods)
+        )
+
+    def _list_charged_norms(self, other: Ledger, ledger: Ledger, answer: UploadAnswered) -> dict[int, float]:
         """The key holders can have charged each round of an earlier update that they did not refuse."""
-        cost, round_count = 0.0, 0
-        for job_id, other in self._list_account_jobs(ledger).items():
-            statuses = defaultdict(set)
-            for item in self._histories[job_id].get_records(UploadAnswered):
-                if item.client_id == answer.client_id:
-                    statuses[item.round].add(item.status)
-            updates = [
+        statuses = defaultdict(set)
+        for item in self._histories[other.job.job_id].get_records(UploadAnswered):
+            if item.client_id == answer.client_id:
+                statuses[item.round].add(item.status)
+        return dict(
+            sorted(
                 (update.round, get_norm_share(update))
                 for update in other.updates.values()
                 if update.client_id == answer.client_id
@@ -110,30 +140,38 @@ class RefusalChecker:
                     or "counted" in statuses[update.round]
                     or (other is ledger and update.round == answer.round)
                 )
-            ]
-            norms = dict(sorted(updates))
-            cost += compute_squared_sensitivity(other.job, norms) if norms else 0.0
-            round_count += len(norms) * (other is ledger)
-        guarantee = ledger.job.guarantee
-        return guarantee is not None and _exceeds_budget(
-            max(cost, round_count * guarantee.budget_per_round), guarantee.epsilon
+            )
         )
 
     def _is_account_spent(self, command: CommandEnded) -> bool:
-        """Fewer than clients_per_round clients can have 5% left, whatever the account's open jobs reserve."""
-        if (origin := self._ledgers.get(command.origin_id)) is None:
-            return False
-        reserved_cost, costs = 0.0, Counter[str]()
-        for job_id, ledger in self._list_account_jobs(origin).items():
-            if self._end_times.get(job_id, math.inf) < command.start_time:
-                costs.update(_bound_client_costs(ledger, self._histories[job_id]))
-            elif not (item := self._effects.get(("submit", job_id))) or item.start_time < command.time:
-                reserved_cost += compute_max_cost(ledger.job.guarantee.epsilon)
-        spec = decode_message(origin.descriptor_text.encode(), JobDescriptor).spec
-        client_costs = [*costs.values(), *[0.0] * (spec.fleet_size - len(costs))]
-        return spec.clients_per_round > sum(
-            not _exceeds_budget((reserved_cost + cost) / _MIN_SPENT_SHARE, DEFAULT_EPSILON)
-            for cost in client_costs
+        """Fewer than clients_per_round clients can have 5% left, whatever the open jobs reserve."""
+        spec, origin = command.spec, self._ledgers.get(command.origin_id)
+        account = origin.job.guarantee.account if origin and origin.job.guarantee else command.job_id
+        epsilon, spent_ids = spec["privacy_epsilon"] or DEFAULT_EPSILON, set()
+        for limit in self._list_limits(account, epsilon, spec["periods"]):
+            available_cost, costs = compute_max_cost(limit.epsilon), Counter[str]()
+            for job_id, ledger in limit.ledgers.items():
+                if self._end_times.get(job_id, math.inf) < command.start_time:
+                    costs.update(_bound_client_costs(ledger, self._histories[job_id]))
+                elif not (item := self._effects.get(("submit", job_id))) or item.start_time < command.time:
+                    available_cost -= compute_max_cost(ledger.job.guarantee.epsilon)
+            available_cost -= _MIN_REMAINING_SHARE * compute_max_cost(epsilon)
+            if available_cost < 0:
+                return True
+            spent_ids.update(client_id for client_id, cost in costs.items() if cost > available_cost)
+        return spec["fleet_size"] - len(spent_ids) < spec["clients_per_round"]
+
+    def _has_later_rival(self, command: CommandEnded) -> bool:
+        """A job that was submitted after the paused one shares a budget with it."""
+        job, submission = self._ledgers[command.job_id].job, self._effects.get(("submit", command.job_id))
+        limits = self._list_limits(job.guarantee.account, job.guarantee.epsilon, job.spec.periods)
+        return any(
+            item is not submission
+            and (not submission or item.time > submission.start_time)
+            and item.start_time < command.time
+            for limit in limits
+            for job_id in limit.ledgers
+            if (item := self._effects.get(("submit", job_id)))
         )
 
 

@@ -52,3 +52,21 @@ The same seeds now give other executions, because keys draw from them.
 ## The reviewer's own changes
 
 Four tests pass a `Revision` to `evaluate_pair` instead of a digest, with the same assertions. The traces of `test_public_times.py` also count corrupt blocks. No second model has checked these.
+
+## Concurrent jobs, the small client and update norms
+
+Another model reviewer, which wrote none of it, read the changed lines of these files between 3d5b1d17 and 57c312b3.
+
+| Change | Verdict |
+|---|---|
+| [concurrent-jobs.md](concurrent-jobs.md): state, commands, dashboard, aggregator disks, fleet sample, alerts, recorded blobs | As strict. Each keeps its situation through `after_job_id` or an argument |
+| A paused job reserves nothing under a total limit | A changed design, not a looser test. Its successor checks a refused and an accepted resumption |
+| Two jobs' unseen updates are no longer expected to fail | Accepted. It passes only for clients that report `remaining_total_cost`. The key holders' limit does not rely on that |
+| A client may return to a concurrent job in the deterministic simulation | Weaker: also to one that has ended. The promise check forbids that if the job ended before the other's submission |
+| [small-client.md](small-client.md) | As strict. The untrusted-asset tests now cover only Transformers' path, and `test_client_refuses_a_table_beside_a_crafted_tokenizer` covers the table's |
+| The promise check's `_is_account_spent` | Looser: it charged every open round at the largest norm, so one cancelled job justified any refusal. **Replaced** by a bound for each client from its recorded updates, and a count of the clients with 5% left |
+| The promise check's faults at commit steps | **In no list:** they had stopped firing when the launcher began to count only a scenario's main job. Restored |
+| The promise check's replays | It accepted "has ended" for all jobs but the last, although aggregators now look up any job. Every job must now answer `counted` |
+| `aggregation_error` under a guarantee | **Weaker, and accepted.** The reference now has the job's own norms and divisor, so a step that is too short because of those, or of a small cohort, is no error. The old reference would count the intended weights as one. Rounding and omitted stripes still count, the limits are unchanged, and `main_job` still misses its own. The figures 0.16 and 0.14 are not comparable. The expected failure in `test_masked.py` keeps the old reference, so it is stricter than the goal |
+| "1% of a cohort can ruin the job", formerly 5% | A correction from a measurement, in the threat model's column *Can*. No promise changed. The former norms also lost all gain to 1% after 30 rounds, at a loss of 2.94 against 2.85. The goal is reported as missed |
+| Commit 6c0c0a62 | As strict. At 41b05ef the fleet model's `max_selection_factor` was the committed cohort, which keeps its limit of 1.3 under a new name. The limit of 1.95 is an additional one, on a figure that includes replacements |

@@ -101,17 +101,33 @@ def test_a_cut_inside_a_remote_site_evicts_one_of_its_ends():
     assert run_simulation(run_schedule, settings=SETTINGS).checker.violations == []
 
 
-def cut_from_other_sites(cluster, host):
+def list_remote_hosts(cluster, host):
     get_site = cluster.network.get_site
-    others = [
+    return [
         other for other in cluster.list_hosts("") if get_site(other.name) not in ("", get_site(host.name))
     ]
-    return faults.cut(cluster, [host], others, is_mutual=True)
+
+
+def cut_from_other_sites(cluster, host):
+    return faults.cut(cluster, [host], list_remote_hosts(cluster, host), is_mutual=True)
+
+
+def slow_to_other_sites(cluster, host):
+    return faults.slow_paths(cluster, host, list_remote_hosts(cluster, host))
 
 
 @pytest.mark.parametrize(
     ("fault", "coordinator_count"),
-    [(faults.kill, 3), (cut_from_other_sites, 3), (faults.pause, 5), (faults.hang_fsync, 5)],
+    [
+        *((faults.kill, 3), (cut_from_other_sites, 3), (faults.pause, 5), (faults.hang_fsync, 5)),
+        pytest.param(
+            slow_to_other_sites,
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="an election, a seal and a probe time out in turn"
+            ),
+        ),
+    ],
 )
 def test_the_loss_of_the_leader_s_site_costs_less_than_a_round(fault, coordinator_count):
     async def run_schedule(cluster):

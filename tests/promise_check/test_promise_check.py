@@ -1,5 +1,6 @@
 """A short run with raw clients and faults passes the audit, and each falsification of its record fails it."""
 
+import dataclasses
 import json
 import subprocess
 import sys
@@ -8,11 +9,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.promise_check.check import check_records
+from benchmarks.promise_check.check import check_records, check_sharing
 from benchmarks.promise_check.events import (
     BackupCreated,
     BackupRestored,
     CommandEnded,
+    EnrolmentEnded,
+    SiteLost,
     StateCollected,
     read_events,
 )
@@ -21,11 +24,12 @@ from benchmarks.promise_check.job_histories import JobHistory, split_history
 from benchmarks.promise_check.refusals import RefusalChecker
 from fedlap.protocol.privacy import DEFAULT_EPSILON
 from fedlap.simulation import history as records
-from fedlap.simulation.audit.ledger import Ledger, load_ledger
+from fedlap.simulation.audit.ledger import load_ledger
 from fedlap.simulation.history_files import History
 from tests.support.cluster import reserve_base_port
 
 ROUND_COUNT = 6
+UNJUSTIFIED_REFUSAL = "the submission of next was refused, but its clients have budget left"
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
 
@@ -148,7 +152,10 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
     findings, statistics = check_records(History(record_directory))
     assert findings == []
     assert statistics["versions"] >= ROUND_COUNT and statistics["counted_updates"] > ROUND_COUNT
-    assert statistics["answered_commands"]["submit"] and statistics["restores"] == 1
+    assert (
+        statistics["answered_commands"]["submit"] and statistics["restores"] == statistics["lost_sites"] == 1
+    )
+    assert statistics["evaluations"] and statistics["enrolments"][True] and statistics["token_answers"][403]
 
     for falsify_history, expected_text in [
         (count_client_twice, "2 times"),
@@ -177,31 +184,98 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
         findings, _ = check_records(History(record_directory), events=events)
         assert any("differs from a backup" in finding for finding in findings), event_type
 
-    refusal = CommandEnded(
-        1.0, 0.0, "subject", "url", "submit", "next", 400, None, -1, "", "also covers", JOB_ID
+    findings, _ = check_records(
+        History(record_directory), events=[create_refusal(0.0), *read_events(record_directory)]
     )
-    findings, _ = check_records(History(record_directory), events=[refusal, *read_events(record_directory)])
-    assert findings == [f"refusal: the continuation of {JOB_ID} was refused, but its account has budget left"]
+    assert findings == [f"refusal: {UNJUSTIFIED_REFUSAL}"]
 
 
-def test_refusal_after_a_cancellation_is_checked_against_each_clients_updates(record_directory):
-    """The job has the policy's whole epsilon, and ended before any client was assigned."""
+def create_refusal(start_time, periods=(), origin_id=JOB_ID):
+    spec = {"privacy_epsilon": None, "periods": periods, "fleet_size": 24, "clients_per_round": 6}
+    identity = start_time + 1, start_time, "subject", "url", "submit", "next"
+    return CommandEnded(*identity, 400, message="also covers", origin_id=origin_id, spec=spec)
+
+
+def copy_ledger(ledger, periods=(), eligibility=None, **guarantee):
+    spec = replace(ledger.job.spec, periods=periods, eligibility=eligibility or {})
+    masking = replace(ledger.job.masking, guarantee=replace(ledger.job.guarantee, **guarantee))
+    return dataclasses.replace(ledger, job=replace(ledger.job, spec=spec, masking=masking))
+
+
+@pytest.mark.parametrize(
+    ("cancellation_time", "job_periods", "refused_periods", "is_justified"),
+    [
+        (1.0, (), (), False),
+        (2.5, (), (), True),
+        (2.5, ("2000-01",), ("2000-01", "2000-02"), True),
+        (2.5, ("2000-01",), ("2000-02",), False),
+    ],
+)
+def test_only_an_open_job_with_the_same_budget_justifies_a_refusal_before_any_update(
+    record_directory, cancellation_time, job_periods, refused_periods, is_justified
+):
     history = History(record_directory)
-    ledger = load_ledger(split_history(history)[JOB_ID])
-    masking = replace(ledger.job.masking, guarantee=replace(ledger.job.guarantee, epsilon=DEFAULT_EPSILON))
-    ledger = Ledger(ledger.descriptor_text, replace(ledger.job, masking=masking), ledger.versions[:1], {})
-    refusal = CommandEnded(
-        3.0, 2.0, "subject", "url", "submit", "next", 400, None, -1, "", "also covers", JOB_ID
-    )
-
-    def list_findings(cancellation_time):
-        cancellation = CommandEnded(
-            cancellation_time, 0.0, "other", "url", "cancel", JOB_ID, 200, "cancelled", 0
-        )
-        checker = RefusalChecker({JOB_ID: ledger}, {JOB_ID: JobHistory(history)}, [cancellation, refusal])
-        return list(checker.check_refusals(3, 0.0))
-
-    assert list_findings(1.0) == [
-        f"the continuation of {JOB_ID} was refused, but its account has budget left"
+    ledger = copy_ledger(load_ledger(split_history(history)[JOB_ID]), job_periods, epsilon=DEFAULT_EPSILON)
+    ledger = dataclasses.replace(ledger, versions=ledger.versions[:1], updates={})
+    events = [
+        CommandEnded(cancellation_time, 0.0, "other", "url", "cancel", JOB_ID, 200, "cancelled", 0),
+        create_refusal(2.0, refused_periods, "" if refused_periods else JOB_ID),
     ]
-    assert list_findings(2.5) == []
+    findings = RefusalChecker({JOB_ID: ledger}, {JOB_ID: JobHistory(history)}, events).check_refusals(3, 0.0)
+    assert list(findings) == ([] if is_justified else [UNJUSTIFIED_REFUSAL])
+
+
+def test_jobs_that_share_clients_accounts_or_periods_are_checked_together(record_directory):
+    history = History(record_directory)
+    ledger = load_ledger(job_history := split_history(history)[JOB_ID])
+
+    def describe_findings(*ledgers):
+        histories = dict.fromkeys(range(len(ledgers)), job_history)
+        return str(list(check_sharing(history, dict(enumerate(ledgers)), histories)))
+
+    names = [str(year) for year in range(2000, 2020)]
+    assert describe_findings(*(copy_ledger(ledger, (name,)) for name in names)) == "[]"
+    assert describe_findings(*(copy_ledger(ledger, account=name) for name in names)) == "[]"
+    assert "in account" in describe_findings(*(ledger for _ in names))
+    assert "over all jobs of 1999" in describe_findings(
+        *(copy_ledger(ledger, ("1999", name), account=name) for name in names)
+    )
+    assert "was assigned with half = 1" in describe_findings(copy_ledger(ledger, eligibility={"half": 0}))
+    spans = history.get_records(records.RoundTrained)
+    spans.append(replace(spans[0], job_id="other"))
+    assert "at once" in describe_findings()
+
+
+def test_falsified_evaluations_sites_and_queues_are_caught(record_directory):
+    history, events = History(record_directory), read_events(record_directory)
+    job_ids = next(event for event in events if isinstance(event, StateCollected)).chains
+    submissions = {x.job_id: x for x in events if isinstance(x, CommandEnded) and len(x.sources) == 2}
+    submission = submissions[job_id := next(key for key in job_ids if key in submissions)]
+    history.get_records(records.EvaluationPublished).append(
+        records.EvaluationPublished(1e12, job_id, 6, 9.0, 0.5)
+    )
+    digest = next(
+        key for key, x in load_ledger(split_history(history)[job_id]).updates.items() if x.statistics
+    )[1]
+    change_record(history, records.UpdateCreated, {"digest": digest}, statistics={"loss_difference": 0.123})
+    last_id = [*[event for event in events if isinstance(event, StateCollected)][-1].chains][-1]
+    events += [
+        *(replace(submission, time=0.0, sources=(f"{JOB_ID}@{version}",)) for version in (0, 1)),
+        replace(submission, time=0.0, job_id=JOB_ID, sources=(), after_job_id=last_id),
+        SiteLost(1e12, 1e12, 1e12, ("coordinator-1",), ("key-holder-2",)),
+        replace(next(x for x in events if isinstance(x, EnrolmentEnded) and x.subject), subject="other"),
+        CommandEnded(0.0, 0.0, "subject", "url", "resume", job_id, 409, message="spent or reserved"),
+    ]
+    findings = str(check_records(history, events=events)[0])
+    for expected_text in [
+        f"version 0 of {job_id} is not",
+        f"{JOB_ID} started before {last_id} had ended",
+        "coordinator-1 were down, and were not excluded",
+        "no version followed the restarts",
+        "key-holder-2 did not recover",
+        "got a token of other",
+        "compared other models",
+        "the evaluation's difference is 9",
+        "no later job shares its budget",
+    ]:
+        assert expected_text in findings

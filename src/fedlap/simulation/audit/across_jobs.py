@@ -71,21 +71,22 @@ def _parse_version(text: str) -> list[float]:
 def check_shared_budgets(
     jobs: list[tuple[Ledger, History]], total_epsilon: float = math.inf
 ) -> Iterator[Violation]:
-    """Add each client's costs over the jobs of one account, and over all jobs."""
-    total_costs: Counter[str] = Counter()
-    account_costs: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    """Add each client's costs over the jobs of one account, and over all jobs, in each budget period."""
+    total_costs: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    account_costs: defaultdict[tuple[str, str], Counter[str]] = defaultdict(Counter)
     for ledger, history in jobs:
         if (guarantee := ledger.job.guarantee) is None:
             continue
-        is_continuation = guarantee.account in account_costs
         costs = budget.compute_client_costs(ledger, history)
-        total_costs.update(costs)
-        account_costs[guarantee.account].update(costs)
-        if is_continuation:
-            for finding in budget.check_costs(
-                account_costs[guarantee.account], guarantee.epsilon, guarantee.delta
-            ):
-                yield Violation(finding.promise, f"{finding.detail}, in account {guarantee.account}")
-    if math.isfinite(total_epsilon):
-        for finding in budget.check_costs(total_costs, total_epsilon):
-            yield Violation(finding.promise, f"{finding.detail}, over all jobs")
+        for period in [f" of {name}" for name in ledger.job.spec.periods] or [""]:
+            is_continuation = (key := (guarantee.account, period)) in account_costs
+            total_costs[period].update(costs)
+            account_costs[key].update(costs)
+            if is_continuation:
+                for finding in budget.check_costs(account_costs[key], guarantee.epsilon, guarantee.delta):
+                    yield Violation(
+                        finding.promise, f"{finding.detail}, in account {guarantee.account}{period}"
+                    )
+    for period, period_costs in total_costs.items() if math.isfinite(total_epsilon) else ():
+        for finding in budget.check_costs(period_costs, total_epsilon):
+            yield Violation(finding.promise, f"{finding.detail}, over all jobs{period}")

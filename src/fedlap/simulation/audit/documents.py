@@ -18,6 +18,7 @@ class JobSettings(msgspec.Struct, frozen=True):
     server_learning_rate: float
     kind: str = "training"
     eligibility: dict[str, object] = {}
+    periods: tuple[str, ...] = ()
 
 
 class TensorShape(msgspec.Struct, frozen=True):
@@ -68,6 +69,8 @@ class JobDocument(msgspec.Struct, frozen=True):
     quanta: tuple[tuple[float, ...], ...] = ()
     dithers: tuple[tuple[float, ...], ...] = ()
     masking: MaskingDocument | None = None
+    job_id: str = ""
+    origin: str | None = None
 
     @property
     def guarantee(self) -> GuaranteeDocument | None:
