@@ -1,6 +1,6 @@
-"""Run scenarios/overload.toml with an aggregator that gets only a share of one core, as under a CPU quota.
+"""Run scenarios/overload.toml with aggregators that each get only a share of one core, as under a CPU quota.
 
-python benchmarks/overload.py --cpu-share 0.1
+python benchmarks/overload.py --cpu-share 0.1 [--set cluster.aggregators=2]
 """
 
 import argparse
@@ -10,6 +10,7 @@ import json
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -24,12 +25,16 @@ def count_connections(process):
     return sum(table.read_text().count(" 01 ") for table in tables)
 
 
-def find_serving_aggregator(simulation, min_connection_count):
+def find_serving_aggregators(simulation, min_connection_count):
+    """Return all aggregators, or none until each has `min_connection_count`."""
+    processes = []
     for process in simulation.children(recursive=True):
         with contextlib.suppress(psutil.Error, OSError):
-            if "nodes/aggregator-1" in " ".join(process.cmdline()):
-                return process if count_connections(process) >= min_connection_count else None
-    return None
+            if "nodes/aggregator-" in " ".join(process.cmdline()):
+                if count_connections(process) < min_connection_count:
+                    return []
+                processes.append(process)
+    return processes
 
 
 def throttle_process(process, cpu_share):
@@ -67,15 +72,19 @@ def main():
     ]
     simulation = psutil.Popen([*command, *simulate_options], stdout=subprocess.DEVNULL)
     # The throttle starts with the clients, so that it does not slow the aggregator's start.
-    while (aggregator := find_serving_aggregator(simulation, min_connection_count=16)) is None:
+    while not (aggregators := find_serving_aggregators(simulation, min_connection_count=16)):
         if simulation.poll() is not None:
             sys.exit("the simulation ended before clients connected to the aggregator")
         time.sleep(0.5)
-    peak_connection_count = throttle_process(aggregator, arguments.cpu_share)
+    with ThreadPoolExecutor(len(aggregators)) as executor:
+        peak_connection_count = max(
+            executor.map(throttle_process, aggregators, itertools.repeat(arguments.cpu_share))
+        )
     exit_status = simulation.wait()
     report = json.loads((arguments.output_dir / "report.json").read_text())
     keys = ("effective_ratio", "counted_work", "mean_upload_bits", "round_seconds", "counted_updates")
     figures = {key: report[key] for key in keys}
+    figures["updates_per_second"] = report["counted_updates"] / report["wall_seconds"]
     figures["aggregator_cpu_seconds"] = report["usage"]["aggregator"]["cpu_seconds"]
     print(json.dumps(figures | {"peak_connection_count": peak_connection_count}))
     sys.exit(exit_status)

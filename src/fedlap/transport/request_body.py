@@ -28,16 +28,12 @@ async def receive_body(request: web.Request, max_size_bytes: int, consume: Consu
     connection = get_connection(request)
     async with connection.acquire_socket():
         parsed = b"".join(iter(request.content.read_nowait, b""))
-        reception = transfers.Reception(connection, size_bytes - len(parsed), max_size_bytes, consume)
-        unparsed_bytes = reception.remaining_bytes
-        if parsed and reception.is_inline:
-            consume(memoryview(parsed))
-        elif parsed:
-            await asyncio.to_thread(consume, memoryview(parsed))
-        del parsed
+        unparsed_bytes = size_bytes - len(parsed)
         # aiohttp defers the end of a body whose last bytes filled its buffer until that buffer is read.
         if not unparsed_bytes:
-            return
+            return await asyncio.to_thread(consume, memoryview(parsed))
+        reception = transfers.Reception(connection, parsed, unparsed_bytes, max_size_bytes, consume)
+        del parsed
         try:
             await reception.run()
         finally:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, TAG_TABLE_SIZE_BYTES
-from fedlap.codec.kernels import Buffer, view_bytes
+from fedlap.codec.kernels import Buffer
 
 LEAF_SIZE_BYTES = 2**17
 
@@ -36,33 +36,32 @@ class UpdateHasher:
         """They cover the bytes that were fed, so the last one may be incomplete."""
         self._size_bytes = size_bytes
         self._words = range(PREFIX_SIZE_BYTES, size_bytes - TAG_TABLE_SIZE_BYTES)
-        self._leaf_start = self._offset = 0
+        stops = {*range(0, size_bytes, LEAF_SIZE_BYTES), self._words.start, self._words.stop, size_bytes}
+        self._leaf_stops = iter(sorted(stop for stop in stops if 0 < stop <= size_bytes))
+        self._leaf_range = 0, next(self._leaf_stops, 0)
+        self._offset = 0
         self._leaf_hash = blake3()
 
     def feed(self, data: Buffer) -> None:
-        remaining = view_bytes(data).data
+        remaining = memoryview(data).cast("B")
         if self._offset + len(remaining) > self._size_bytes:
             raise ValueError(f"the data exceeds size_bytes = {self._size_bytes}")
         while remaining:
-            leaf_stop = self._get_leaf_stop()
-            part, remaining = remaining[: leaf_stop - self._offset], remaining[leaf_stop - self._offset :]
-            if self._offset > self._leaf_start:
+            start, stop = self._leaf_range
+            part, remaining = remaining[: stop - self._offset], remaining[stop - self._offset :]
+            if self._offset > start:
                 self.leaves.pop()
             self._offset += len(part)
-            self.leaves.append(Leaf(self._leaf_start, self._offset, self._leaf_hash.update(part).digest()))
-            if self._offset == leaf_stop:
-                self._leaf_start, self._leaf_hash = leaf_stop, blake3()
+            self.leaves.append(Leaf(start, self._offset, self._leaf_hash.update(part).digest()))
+            if self._offset == stop:
+                self._leaf_hash.reset()
+                self._leaf_range = stop, next(self._leaf_stops, stop)
 
     def finish(self) -> UpdateHash:
         if self._offset < self._size_bytes:
             raise ValueError(f"only {self._offset} of {self._size_bytes} bytes were fed")
         word_leaves = [leaf for leaf in self.leaves if leaf.start in self._words]
         return UpdateHash(_compute_root(self.leaves), _compute_root(word_leaves))
-
-    def _get_leaf_stop(self) -> int:
-        next_multiple = (self._offset // LEAF_SIZE_BYTES + 1) * LEAF_SIZE_BYTES
-        boundaries = (self._words.start, self._words.stop, next_multiple, self._size_bytes)
-        return min(offset for offset in boundaries if offset > self._offset)
 
 
 def _compute_root(leaves: list[Leaf]) -> str:

@@ -214,11 +214,13 @@ class TlsConnection(asyncio.Transport):
                 self._transfer = None
                 self._update_event_mask()
 
-    def start_transfer(self, workers: TransferWorkers, step: Step) -> asyncio.Future[BaseException | None]:
+    def start_transfer(
+        self, workers: TransferWorkers, step: Step, is_ready: bool
+    ) -> asyncio.Future[BaseException | None]:
         """Run `step` in `workers`, within `acquire_socket`. Leaving it early aborts the connection."""
         if self._is_closing:
             raise ConnectionResetError("the connection is closed")
-        self._transfer = workers.start_transfer(self._descriptor, step)
+        self._transfer = workers.start_transfer(self._descriptor, step, is_ready)
         return self._transfer
 
     def _continue_handshake(self) -> None:

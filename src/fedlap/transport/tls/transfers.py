@@ -35,12 +35,12 @@ _SO_BUF_LOCK = 72
 class _Transfer:
     def __init__(self, connection: TlsConnection, size_bytes: int, payload_size_bytes: int) -> None:
         self.remaining_bytes = size_bytes
-        self.is_inline = payload_size_bytes <= MAX_INLINE_BYTES
+        self._is_inline = payload_size_bytes <= MAX_INLINE_BYTES
         self._connection = connection
         self._socket = connection.socket
 
-    async def _run_in_workers(self, workers: TransferWorkers) -> None:
-        result = self._connection.start_transfer(workers, self._run_step)
+    async def _run_in_workers(self, workers: TransferWorkers, is_ready: bool = False) -> None:
+        result = self._connection.start_transfer(workers, self._run_step, is_ready)
         stalled_seconds = 0.0
         while True:
             remaining_bytes = self.remaining_bytes
@@ -78,7 +78,7 @@ class _Transfer:
 
 
 class Reception(_Transfer):
-    """Reads `size_bytes` and passes them to `consume`, whose exceptions propagate.
+    """Passes `first_bytes` and then `size_bytes` from the socket to `consume`, whose exceptions propagate.
 
     SO_RCVLOWAT makes a slow link cost as few wake-ups per byte as a fast one.
     """
@@ -86,25 +86,31 @@ class Reception(_Transfer):
     def __init__(
         self,
         connection: TlsConnection,
+        first_bytes: bytes,
         size_bytes: int,
         payload_size_bytes: int,
         consume: Callable[[memoryview], None],
     ) -> None:
         super().__init__(connection, size_bytes, payload_size_bytes)
+        self._first_bytes = first_bytes
         self._consume = consume
-        self._is_small_range = size_bytes <= _MAX_LOW_WATER_BYTES and not self.is_inline
+        self._is_small_range = size_bytes <= _MAX_LOW_WATER_BYTES and not self._is_inline
 
     async def run(self) -> None:
         try:
             # The first record is not held back, because its consumer may start work that takes long.
             self._set_low_water_mark(min(max(self.remaining_bytes - RECORD_SIZE_BYTES, 1), _FIRST_MARK_BYTES))
             owner = self._connection.owner
-            await self._run_in_workers(owner.inline_receivers if self.is_inline else owner.receivers)
+            workers = owner.inline_receivers if self._is_inline else owner.receivers
+            await self._run_in_workers(workers, is_ready=bool(self._first_bytes))
         finally:
             if not self._connection.is_closing():
                 self._set_low_water_mark(1)
 
     def _run_step(self, buffer: memoryview) -> bool:
+        if first_bytes := self._first_bytes:
+            self._first_bytes = b""
+            self._consume(memoryview(first_bytes))
         for _ in range(_BUFFERS_PER_STEP):
             if not self._read_buffer(buffer[: self.remaining_bytes]) or not self.remaining_bytes:
                 self._update_low_water_mark()
@@ -159,7 +165,7 @@ class FileTransmission(_Transfer):
         self._enlarge_send_buffer(min(self.remaining_bytes, BUFFER_SIZE_BYTES))
         owner = self._connection.owner
         try:
-            await self._run_in_workers(owner.inline_senders if self.is_inline else owner.senders)
+            await self._run_in_workers(owner.inline_senders if self._is_inline else owner.senders)
         finally:
             if self._is_buffer_limited:
                 with contextlib.suppress(OSError):

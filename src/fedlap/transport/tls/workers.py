@@ -57,10 +57,15 @@ class TransferWorkers:
     def transfer_count(self) -> int:
         return len(self._transfers)
 
-    def start_transfer(self, descriptor: int, step: Step) -> asyncio.Future[BaseException | None]:
-        """Return a future of the exception that ended `step`, if any. `descriptor` stays open until then."""
+    def start_transfer(
+        self, descriptor: int, step: Step, is_ready: bool
+    ) -> asyncio.Future[BaseException | None]:
+        """Return a future of the exception that ended `step`, if any. `descriptor` stays open until then.
+
+        With `is_ready`, the first step runs without waiting for input.
+        """
         transfer = self._transfers[descriptor] = _RegisteredStep(step, self._loop.create_future())
-        self._epoll.register(descriptor, self._event_mask)
+        self._epoll.register(descriptor, self._event_mask | is_ready * select.EPOLLOUT)
         return transfer.result
 
     def close(self) -> None:
