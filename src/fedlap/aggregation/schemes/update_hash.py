@@ -8,7 +8,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, TAG_TABLE_SIZE_BYTES
-from fedlap.codec.kernels import Buffer
+from fedlap.codec.kernels import Buffer, view_bytes
 
 LEAF_SIZE_BYTES = 2**17
 
@@ -43,7 +43,7 @@ class UpdateHasher:
         self._leaf_hash = blake3()
 
     def feed(self, data: Buffer) -> None:
-        remaining = memoryview(data).cast("B")
+        remaining = view_bytes(data).data
         if self._offset + len(remaining) > self._size_bytes:
             raise ValueError(f"the data exceeds size_bytes = {self._size_bytes}")
         while remaining:
