@@ -89,7 +89,11 @@ export class Budget {
     const partCount = plannedCount - (costs.length % plannedCount);
     const budget = Math.min(this.#remainingCost, (costs.length + partCount) * roundBudget - sumValues(costs));
     const clientCount = Math.min(this.#countRemainingRounds(), partCount);
-    const jobCount = Math.max(this.#descriptor.spec.rounds - round + 1, 1);
+    // The open round before this one may be assigned later.
+    const { rounds: lastRound, overlap: hasOverlap = true } = this.#descriptor.spec;
+    const firstRound = Math.max(hasOverlap ? round - 1 : round, 1);
+    const paidCount = Object.keys(roundCosts).filter((other) => other >= firstRound).length;
+    const jobCount = Math.max(lastRound - firstRound + 1 - paidCount, 1);
     const valueBudget = budget * (1 - COST_MARGIN) - Math.min(clientCount, jobCount) * this.#statisticsCost;
     const share = Math.max(1 - (1 - 1 / clientCount) ** exponent, 1 / jobCount);
     const normFactor = Math.floor(computeNormFactor(this.#statisticsCost + share * valueBudget));

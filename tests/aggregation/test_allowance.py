@@ -43,3 +43,12 @@ def test_client_with_more_than_the_planned_budget_spends_it_in_further_rounds():
         norm_factors.append(norm_factor)
     assert len(norm_factors) > 2 * job.guarantee.planned_rounds and min(norm_factors) > 0
     assert 0 <= allowance.remaining_cost < 0.01 * MAX_COST
+
+
+def test_client_that_pays_for_the_last_round_first_can_still_pay_for_the_open_round_before_it():
+    allowance = Allowance(plan_job(4, 100, 0.0), MAX_COST)
+    for number in (1, 2, 4, 3):
+        assert allowance.can_afford([number])
+        allowance, norm_factor = allowance.charge_round(number)
+        assert norm_factor > 0
+    assert allowance.remaining_cost < 0.01 * MAX_COST

@@ -59,7 +59,10 @@ class Allowance:
         guarantee, statistics_cost = job.get_guarantee(), compute_unit_costs(job)[0]
         part_round_count = guarantee.planned_rounds - len(costs) % guarantee.planned_rounds
         part_budget = (len(costs) + part_round_count) * guarantee.budget_per_round - sum(costs.values())
-        counts = min(self.count_remaining_rounds(), part_round_count), job.spec.rounds - round_number + 1
+        # The open round before this one may be assigned later.
+        job_rounds = range(max(round_number - job.open_round_count, 0) + 1, job.spec.rounds + 1)
+        job_round_count = len(job_rounds) - sum(number in job_rounds for number in costs)
+        counts = min(self.count_remaining_rounds(), part_round_count), job_round_count
         budget = min(self.remaining_cost, part_budget) * (1 - _COST_MARGIN)
         value_budget = budget - min(counts) * statistics_cost
         share = compute_spending_share(guarantee.spending_exponent, *counts)
