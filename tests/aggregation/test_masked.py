@@ -313,6 +313,21 @@ def test_one_unsampled_value_cannot_move_the_mean_beyond_the_value_limit():
     assert mean.max() == pytest.approx(job.masking.max_level * job.masking.scale)
 
 
+def test_unsampled_value_of_a_private_job_stays_within_the_tails_of_the_noise():
+    """At seven deviations, one client's unsampled words undo half of a job's gain."""
+    job = MaskedJob(2**20, privacy_epsilon=8, **PRODUCTION)
+    payload, contribution = job.encode_update(np.zeros(2**20, np.float32))
+    sums, masks = fold_payloads(job, 100 * [payload]), sum_masks(job, 100 * [payload])
+    noise = generate_noise(job.descriptor, b"secret", 31, 0, masks.size)
+    sums[FIRST_VALUE_SUM] += 2 ** (job.masking.ring_bits - 2)
+    mean = job.scheme.unmask_round(31, 100 * [contribution], sums, masks - noise.astype(masks.dtype)).mean
+    levels = job.trained.arrange_for_upload(mean, job.masking.max_stripes) * job.descriptor.sum_divisor
+    levels, noise = levels / job.masking.scale, noise[FIRST_VALUE_SUM:]
+    assert 2.9 < levels[0] / noise.std() < 3.1
+    # The next pass cannot cancel what the clamp removes from the noise.
+    assert np.var(levels[1:] - noise[1:]) < 1e-3 * noise.var()
+
+
 def test_keystream_is_the_same_however_it_is_read():
     seed, indices = bytes(range(16)), np.array([0, 7, 8, 999])
     for dtype in ("<u2", "<u4"):

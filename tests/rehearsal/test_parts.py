@@ -1,19 +1,22 @@
 """A rehearsal's settings, data, fleet and mean, without a model."""
 
 import json
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from fedlap.aggregation.masking.masked import compute_sum_limit
 from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.rehearsal import cohort_mean
+from fedlap.rehearsal.harmful_clients import add_harmful_updates
 from fedlap.rehearsal.model_state import plan_rehearsal
 from fedlap.rehearsal.participation import CountedUpdate, simulate_participation
 from fedlap.rehearsal.proxy_data import load_proxy_data
-from fedlap.rehearsal.settings import list_runs
+from fedlap.rehearsal.settings import RehearsalSettings, list_runs
 from tests.support.checkpoints import create_messages
 from tests.support.masking import UPDATE_RMS, MaskedJob
 
@@ -120,3 +123,22 @@ def test_one_trained_client_gives_the_mean_of_a_cohort_of_its_copies(epsilon):
         assert np.std((mean * signs)[: mean.size // 2]) < 0.1 * expected[0]
     # The encoder may shrink an update by 2%, to keep its rounded norm within the limit.
     assert (mean * signs).reshape(2, -1).mean(axis=1) == pytest.approx(expected, rel=0.03)
+
+
+def test_harmful_updates_reverse_the_gradient_within_the_range_check_and_the_clamp():
+    job = MaskedJob(2**18, privacy_epsilon=8, fleet_size=400).descriptor
+    model, masking = SimpleNamespace(job=job, planned_job=job), job.masking
+    delta = np.random.default_rng(0).standard_normal(2**18).astype(np.float32)
+
+    def compute_levels(kind, share):
+        settings = RehearsalSettings(harmful_share=share, harmful_update=kind)
+        mean = add_harmful_updates(model, settings, 1, np.zeros_like(delta), delta, 40)
+        return mean * job.sum_divisor / masking.scale
+
+    dense, sparse = compute_levels("dense", 1 / 40), compute_levels("sparse", 0.5)
+    assert dense @ delta < 0 and sparse @ delta < 0
+    expected_rms = masking.clip_level * (2.3 + 3 * masking.noise_multiplier)
+    assert np.sqrt(np.mean(dense**2)) == pytest.approx(expected_rms, rel=0.01)
+    # Each of 20 clients gets 4.4 of 2^18 values past the samples.
+    assert np.count_nonzero(sparse) in (88, 89) and np.abs(delta[sparse != 0]).min() > 3.4
+    assert np.abs(sparse).max() == pytest.approx(compute_sum_limit(masking, 2**18, 40))

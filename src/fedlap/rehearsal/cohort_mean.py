@@ -1,6 +1,5 @@
 """The mean that a whole cohort would commit, from the updates of a few of its clients."""
 
-import math
 from collections.abc import Sequence
 from statistics import fmean
 
@@ -9,8 +8,6 @@ import numpy as np
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
-from fedlap.aggregation.masking.range_candidates import MEAN_SAMPLES_PER_SUM
-from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.aggregation.schemes.plain import PlainScheme
 from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
@@ -78,14 +75,3 @@ def compute_mean(
     scheme = MaskedScheme(job, _DIGEST)
     dtype = scheme.sum_dtype
     return scheme.unmask_round(number, contributions, sums.astype(dtype), (-noise).astype(dtype)).mean
-
-
-def compute_harmful_mean(job: JobDescriptor, delta: Floats, update_count: float) -> Floats:
-    """Return the mean of `update_count` updates that reverse the gradient behind the honest `delta`."""
-    direction, rms = -delta.astype(np.float64), job.max_update_rms
-    if (masking := job.masking) is not None:
-        # A harmful client omits the blinding, and uses its allowance for the values.
-        rms = masking.scale * compute_max_sum_rms(masking) / math.sqrt(MEAN_SAMPLES_PER_SUM)
-    if job.guarantee is not None:  # An honest update is the gradient's root.
-        direction, rms = direction * np.abs(direction), rms * update_count / job.sum_divisor
-    return (direction * (rms / (math.sqrt(np.mean(direction**2)) or 1.0))).astype(np.float32)

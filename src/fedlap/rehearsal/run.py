@@ -18,7 +18,8 @@ from fedlap.operations.job_control.jobs import ReportProgress, ignore_progress
 from fedlap.operations.os_errors import wrap_os_errors
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.rehearsal.cohort_mean import compute_harmful_mean, compute_mean, compute_mean_norm_factor
+from fedlap.rehearsal.cohort_mean import compute_mean, compute_mean_norm_factor
+from fedlap.rehearsal.harmful_clients import add_harmful_updates
 from fedlap.rehearsal.model_state import BaseModel, ModelState, plan_rehearsal
 from fedlap.rehearsal.participation import CountedUpdate, simulate_participation
 from fedlap.rehearsal.proxy_data import ProxyData, load_proxy_data
@@ -67,9 +68,8 @@ class _RoundRunner:
         terms = [(result.terms, result.weight) for result in results[: len(sample)]]
         mean = compute_mean(job, number, terms, updates, fleet_scale)
         if harmful_share:
-            mean += harmful_share * compute_harmful_mean(
-                self._model.planned_job, results[-1].delta, fleet_scale * len(updates)
-            )
+            cohort_size, delta = fleet_scale * len(updates), results[-1].delta
+            mean = add_harmful_updates(self._model, self._settings, number, mean, delta, cohort_size)
         self.patch_bits.append(self._model.apply_mean(job.get_block(number), mean))
         self._unwritten_blocks.append(job.get_block(number))
 

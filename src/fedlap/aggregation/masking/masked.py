@@ -11,7 +11,7 @@ from fedlap.aggregation.evaluation.statistics import decode_statistics
 from fedlap.aggregation.masking import masked_format as layout
 from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
-from fedlap.aggregation.privacy.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
+from fedlap.aggregation.privacy.noise import compute_max_deviation
 from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.aggregation.schemes.update_hash import UpdateHash
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
@@ -22,11 +22,13 @@ from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.manifest import Contribution
-from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.protocol.privacy import STRIPE_COUNT, MaskingParameters
 from fedlap.protocol.statistics import RoundStatistics
 
 # Clients and the planner try each width in turn.
 _MAX_WIDTH_COUNT = 7
+# The clamp then removes 0.04% of the noise's variance, which no later pass cancels.
+_CLAMPED_NOISE_DEVIATIONS = 3
 
 
 class UnmaskedRound(NamedTuple):
@@ -39,6 +41,15 @@ def count_released_stripes(contributions: Collection[Contribution], min_sum_size
     """Return the number of leading stripes that at least `min_sum_size` of `contributions` hold."""
     stripe_counts = sorted((contribution.stripe_count for contribution in contributions), reverse=True)
     return stripe_counts[min_sum_size - 1] if len(stripe_counts) >= min_sum_size else 0
+
+
+def compute_sum_limit(masking: MaskingParameters, parameter_count: int, update_count: float) -> float:
+    """Return the levels to which a value's sum is clamped. See journal/harmful-clients.md.
+
+    A word that the range check does not sample can have any size, so this alone bounds its harm.
+    """
+    noise_limit = math.ceil(_CLAMPED_NOISE_DEVIATIONS * compute_max_deviation(masking, parameter_count))
+    return math.sqrt((update_count * masking.max_level) ** 2 + noise_limit**2)
 
 
 class _MaskedValidator:
@@ -165,16 +176,12 @@ class MaskedScheme:
         word_sums = unmask_range(0, layout.FIRST_VALUE_SUM).astype(np.int64)[STATISTICS_SUMS]
         # The key holders serve zeros for a set that they withhold.
         word_sums[~mask_sums[STATISTICS_SUMS].any(axis=1)] = 0
-        noise_limit = math.ceil(
-            MAX_NOISE_DEVIATIONS * compute_max_deviation(masking, trained.parameter_count)
-        )
         stripe_counts = np.array([contribution.stripe_count for contribution in contributions])
         mean = np.empty(trained.count_words(trained.stripe_count), np.float32)
         for stripe in range(trained.stripe_count):
             start, stop = (layout.FIRST_VALUE_SUM + trained.count_words(stripe + end) for end in (0, 1))
             update_count = int((stripe_counts > stripe).sum())
-            # A few unsampled words can pass the range check.
-            limit = np.float32(update_count * masking.max_level + noise_limit)
+            limit = np.float32(compute_sum_limit(masking, trained.parameter_count, update_count))
             divisor = job.sum_divisor if masking.guarantee else max(update_count, 1)
             levels = unmask_range(start, stop).astype(np.float32).clip(-limit, limit)
             trained.place_stripe(stripe, levels * np.float32(masking.scale / divisor), mean)

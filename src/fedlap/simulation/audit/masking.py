@@ -20,7 +20,7 @@ CHECK_SUM_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM = 14, 38, 128
 """The sums between the first two are the salts."""
 _BLINDING_WORD_COUNT = 32
 _FIRST_VALUE_WORD = _BLINDING_WORD_COUNT + FIRST_VALUE_SUM
-_MAX_NOISE_DEVIATIONS = 7
+_CLAMPED_NOISE_DEVIATIONS = 3
 _ZEROS = memoryview(bytes(4 * CHUNK_PARAMETERS))
 
 
@@ -122,7 +122,8 @@ def compute_mean(
     value_deviation, statistics_deviation = compute_deviations(masking, order)
     square = masking.guarantee.noise_correlation**2 if masking.guarantee else 0.0
     deviation = max(value_deviation * math.sqrt((1 + square) / (1 - square)), statistics_deviation)
-    limits = np.float32(update_counts * masking.max_level + math.ceil(_MAX_NOISE_DEVIATIONS * deviation))
+    noise_limit = math.ceil(_CLAMPED_NOISE_DEVIATIONS * deviation)
+    limits = np.float32(np.sqrt((update_counts * masking.max_level) ** 2 + noise_limit**2))
     divisors = get_divisor(job) if masking.guarantee else np.maximum(update_counts, 1)
     levels = centre_residues(sums, masking.ring_bits).astype(np.float32).clip(-limits, limits)
     return np.asarray(levels * np.float32(masking.scale / divisors), np.float32)
