@@ -88,6 +88,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The aggregator grants connections](connection-grants.md) |
 |  | [The aggregator's CPU time per update](aggregator-cpu.md) |
 |  | [Which updates are lost, and which refusals are final](lost-updates.md) |
+|  | [TLS records without the interpreter](tls-records.md) |
+|  | [One pass over an update, and why the spool stays](single-pass-ingest.md) |
 |  | [When to fold, and how to reduce](aggregator-fold.md) |
 |  | [Finding the aggregator that blocks a round](aggregator-eviction.md) |
 |  | [One channel, and one verdict on links](link-verdict.md) |

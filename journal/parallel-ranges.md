@@ -60,3 +60,20 @@ The stall timeout sees only a transfer without progress. A transfer now also fai
 runs below a quarter of the client's usual rate and a restart elsewhere would end sooner. The client cannot tell a slow
 server from a slow link, so each transfer moves for this reason at most once. It needs a measured rate: half of the
 download rate would move the first upload on every asymmetric link. Its gain was not measured by itself.
+
+## Probes on clean links
+
+The profile of an aggregator "varied threefold between runs" in its interpreter time. Counting requests showed why: 120 dense updates came in 349 to
+7,507 requests, and a request with its handshakes and out-of-order writes cost about 3 ms. The runs differed in whether the uploads were just long
+enough to be probed. No link in them had loss.
+
+| Cause | Change | Upload requests; aggregator's CPU ms per update |
+|---|---|---|
+| | None | 7,507; 339 |
+| A part of 512 KiB takes 0.1 to 0.4 s, so the wait for each reply made one connection look slow, and clients kept eight | Parts double up to 2 s or 2 MiB | 3,072; 267, with the fold from the receive buffer |
+| A transfer that was too short to be split still counted as a sample, which started a probe in the next one | Only a long transfer starts a probe | |
+| Even one correct probe costs about 45 requests and 7 handshakes | A sender without retransmissions probes only a transfer of about a whole round | 374; 130 |
+
+I expected the first change to be enough, but a client keeps its verdict only until it leaves the cohort. `TCP_INFO` was rejected above as the only signal.
+As a reason to skip a probe it needs no fallback: a client that lacks it behaves as before. The longer limit stays because a proxy hides the loss behind it.
+Rejected: a limit of half a round for every client, which would cost a lossy link steps when its background task is short.

@@ -186,3 +186,25 @@ async def test_backlog_is_served_newest_first_and_without_abandoned_connections(
         peer.close()
     await wait_until(lambda: len(started_ports) >= len(expected_ports), 30)
     assert started_ports == expected_ports[::-1]
+
+
+@pytest.mark.parametrize("size_bytes", [40_000, 2_000_000], ids=["inline", "threaded"])
+async def test_forged_record_ends_only_its_connection(servers, size_bytes):
+    node = await servers.start_node(ROUTES)
+    async with RawPeer(node) as bystander, RawPeer(node) as peer:
+        await peer.send_bytes(peer.encrypt(create_upload_header(size_bytes)))
+        await asyncio.sleep(0.02)
+        records = bytearray(peer.encrypt(bytes(size_bytes)))
+        records[20_000] ^= 1
+        with contextlib.suppress(ConnectionError):
+            await peer.send_bytes(records)
+        with pytest.raises(asyncio.IncompleteReadError):
+            await peer.read_reply()
+        await bystander.verify_upload(bytes(size_bytes))
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+async def test_server_issues_no_session_ticket(servers, version):
+    async with RawPeer(await servers.start_node(ROUTES), version) as peer:
+        await peer.verify_upload(b"body")
+        assert not peer.tls.session.has_ticket
