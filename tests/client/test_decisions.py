@@ -110,6 +110,26 @@ def test_the_delay_of_a_schedule_lowers_the_width_instead_of_costing_steps() -> 
     assert pacer.compute_stop_time(0, 100.0, 15.0) == expected_stop_time
 
 
+def test_a_slow_install_lowers_the_width_instead_of_costing_steps() -> None:
+    pacer = measure_pacer(create_pacer())
+    expected_stop_time = pacer.compute_stop_time(0, 100.0, 10.0)
+    assert pacer.compute_stop_time(0, 100.0, 15.0) < expected_stop_time
+    pacer.install_seconds = 5.0
+    assert pacer.compute_stop_time(0, 100.0, 15.0) == expected_stop_time
+
+
+def test_a_client_without_any_rate_reserves_a_quarter_of_its_training_for_the_upload() -> None:
+    run_steps(pacer := create_pacer(), [0.0, 1.0, 2.0])
+    assert pacer.compute_stop_time(0, 100.0, None) == 95.0
+
+
+def test_one_measured_encoding_is_reserved_in_the_next_round() -> None:
+    pacer = measure_pacer(create_pacer())
+    stop_time = pacer.compute_stop_time(0, 100.0, None)
+    pacer.record_encoding(2.0)
+    assert pacer.compute_stop_time(0, 100.0, None) == pytest.approx(stop_time - 2.0)
+
+
 def test_an_upload_ends_before_the_next_one_starts() -> None:
     pacer = measure_pacer(create_pacer())
     pacer.pace = PaceReport(1, 8.0)
@@ -136,7 +156,7 @@ def test_unmeasured_uplink_is_half_of_the_downlink() -> None:
     assert pacer.choose_width(0, 0.01, None) == 4
     pacer.download_rate.add_sample(compute_update_size(PARAMETER_COUNT, 4), 5.0, is_whole_body=True)
     assert [pacer.choose_width(0, seconds, None) for seconds in (15.0, 10.9)] == [4, 2]
-    pacer.record_announcement(0, LinkRates(1e6, 4e6))
+    pacer.fleet_rates = LinkRates(1e6, 4e6)
     assert pacer.choose_width(0, 15.0, None) == 2
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.errors import UnauthenticatedError
-from tests.client.machine import Driver, create_chain
+from tests.client.machine import AGGREGATORS, Driver, create_chain
 from tests.client.test_privacy import ENROLMENT, create_masked_chain
 
 
@@ -95,3 +95,23 @@ def test_update_has_at_most_the_assigned_stripes_within_the_limits_of_the_job(ma
     assignments[1] = replace(assignments[1], max_stripes=max_stripes)
     driver.train_round()
     assert driver.list_started(ops.EncodeUpdate)[0].metadata.width == expected_width
+
+
+def test_the_query_for_a_verdict_goes_to_the_aggregator_that_holds_the_update() -> None:
+    driver = start_uploading_client()
+    holder = driver.get_running(ops.SendUpdate).aggregator
+    driver.end(ops.SendUpdate, UploadReply("received", holder.incarnation, retry_after_seconds=2.0))
+    driver.now += 3
+    aggregators = tuple(replace(item, is_draining=item == holder) for item in AGGREGATORS)
+    driver.announce(3, {4: None, 5: None}, aggregators=aggregators)
+    query = driver.get_running(ops.SendUpdate)
+    assert (query.aggregator.url, query.ranges) == (holder.url, ())
+
+
+def test_the_time_from_an_announcement_until_its_install_is_measured() -> None:
+    driver = start_uploading_client()
+    driver.manual_types += (ops.FetchBlob,)
+    driver.announce(4, {5: None, 6: None})
+    driver.now += 7
+    driver.complete(driver.get_running(ops.FetchBlob))
+    assert driver.machine.job.pacer.install_seconds == 7

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from fedlap.protocol.device_messages import CheckIn
+from fedlap.protocol.device_messages import CheckIn, LinkRates
 from fedlap.simulation.fleet_model.service import Assumptions, Service
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
 from tests.coordinator.scheduled_fleet import TRAIN_SECONDS, ScheduledFleet
@@ -71,3 +71,22 @@ def test_status_names_a_fleet_that_is_smaller_than_a_cohort(population, expected
     fleet.advance_time(0)
     fleet.scheduler.decide_action(fleet.now)
     assert fleet.scheduler.reason.code == expected_code
+
+
+def test_rotation_invites_clients_shortly_before_the_next_selection():
+    fleet = ScheduledFleet(120, clients_per_round=100)
+    fleet.check_in_clients([f"spare-{index}" for index in range(100)])
+    fleet.commit_round()
+    new_ids = [f"new-{index}" for index in range(100)]
+    assert not fleet.check_in_clients(new_ids)
+    fleet.now = fleet.scheduler.open_rounds[0].deadline - 0.3 * TRAIN_SECONDS
+    assert len(fleet.check_in_clients(new_ids)) > 10
+
+
+def test_new_clients_get_the_ratio_of_upload_rates_to_those_of_a_catch_up():
+    fleet = ScheduledFleet(15)
+    check_ins = {key: fleet.create_check_in(key) for key in fleet.contributions}
+    catch_up_rates = {"upload_bytes_per_second": None, "download_bytes_per_second": 15e5}
+    fleet.send_reports({key: replace(item, **catch_up_rates) for key, item in check_ins.items()})
+    fleet.advance_time(0)
+    assert fleet.scheduler.plan.rates == LinkRates(5e5, 15e5)

@@ -126,13 +126,7 @@ def run_partial_fleet(rounds, block_count, population, present_count, cohort_siz
         pytest.param((16, 12, 400, 34, 20, 15), id="one pass of 12 blocks"),
         pytest.param((5, 4, 140, 28, 14, 14), id="no client to spare for the first block"),
         pytest.param((10, 4, 294, 153, 14, 13), id="exhausted clients are still invited in the last round"),
-        pytest.param(
-            (24, 12, 104, 11, 4, 3),
-            id="the last cohorts spend the reserve",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the cohort limit is an estimate"
-            ),
-        ),
+        pytest.param((24, 12, 104, 11, 4, 3), id="the last cohorts spend the reserve"),
     ],
 )
 def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):

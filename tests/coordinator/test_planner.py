@@ -79,3 +79,9 @@ def test_updates_narrow_to_what_the_spools_hold():
     # No update is divided between two spools.
     assert count_storable_stripes(job, 1, 100, [50 * half_bytes - 1, 50 * half_bytes + 1]) == half_count - 1
     assert limits == [None, job.stripe_count // 2, job.masking.min_stripes]
+
+
+@pytest.mark.parametrize(("min_updates", "size_range"), [(50, range(105, 120)), (100, range(124, 131))])
+def test_the_margin_over_min_updates_is_larger_than_that_over_clients_per_round(min_updates, size_range):
+    job, _ = create_job(clients_per_round=100, min_updates=min_updates)
+    assert plan_round(job, create_fleet([1.0] * 100, delivery_share=0.92)).cohort_size in size_range

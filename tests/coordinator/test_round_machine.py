@@ -111,7 +111,23 @@ def test_repeated_losses_do_not_keep_a_round_open():
     for second in range(9, 20):
         machine.handle_event(events.ProgressReported(set(machine.client_ids[:10]), 3, 0, second), second)
         actions.append(machine.decide_action(second))
-    assert actions.index("seal") > 5
+    assert DEADLINE + 1 < 9 + actions.index("seal") <= DEADLINE + machine.plan.period_seconds
+
+
+@pytest.mark.parametrize(("loss_time", "expected"), [(DEADLINE, "wait"), (DEADLINE + 2.4, "seal")])
+def test_lost_updates_are_awaited_only_if_most_can_arrive_within_two_thirds_of_a_period(loss_time, expected):
+    machine = create_machine(13)
+    report_progress(machine, 13)
+    report_progress(machine, 10, 3, now=loss_time)
+    assert machine.decide_action(loss_time + 0.1) == expected
+
+
+@pytest.mark.parametrize(("delivered_count", "expected"), [(100, "wait"), (117, "seal")])
+def test_a_new_leader_awaits_unknown_losses_only_below_the_usual_number_of_updates(delivered_count, expected):
+    machine = create_machine(130, 100)
+    delivered_ids = set(machine.client_ids[:delivered_count])
+    machine.handle_event(events.ProgressReported(delivered_ids, 5, has_unknown_losses=True), DEADLINE)
+    assert machine.decide_action(DEADLINE + 0.5) == expected
 
 
 def test_a_complete_cohort_below_min_updates_never_seals():

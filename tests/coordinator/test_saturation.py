@@ -108,5 +108,6 @@ def test_saturation_limits_the_clients_that_catch_up(saturation, expected_count)
     fleet.scheduler.invitations.budget.saturation = saturation
     fleet.check_in_clients([f"early-{index}" for index in range(100)])
     fleet.commit_round()
+    fleet.now = fleet.scheduler.invitations.invite_before
     invited_ids = fleet.check_in_clients([f"new-{index}" for index in range(100)])
     assert len(invited_ids) == expected_count

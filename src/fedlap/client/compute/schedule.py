@@ -96,6 +96,7 @@ class Schedule:
             min_step_count=min(min_step_count, plan.step_count),
             step_count=plan.step_count,
             max_step_count=max_step_count,
+            encoding_seconds=self.max_encoding_seconds,
         )
 
 

@@ -60,6 +60,8 @@ class JobState:
         self.compute = ComputePath(chain, report_event)
         self._evaluations = Evaluations(chain)
         self.announced_version = chain.latest_version
+        self._announced_at: float | None = None
+        """When the client learned of announced_version, until it has installed it."""
         self.is_announced = False
         """False for a stored job until the service names it: it may have ended long ago."""
         self._client_id = client_id
@@ -108,6 +110,8 @@ class JobState:
             manifest = chain.append_manifest(text.encode())
             self._report_event(events.ManifestVerified(manifest, chain.head_digest))
         if reply.job is not None:
+            if reply.job.latest_version > self.announced_version:
+                self._announced_at = now
             self.announced_version, self.is_announced = reply.job.latest_version, True
         for version, digest in (
             *([(reply.job.latest_version, reply.job.latest_digest)] if reply.job else ()),
@@ -122,8 +126,7 @@ class JobState:
         if self.assignments.replace_assignments(filter(self._is_scheduled, assignments), now):
             # An estimate that is too pessimistic prevents the very round that would correct it.
             self.pacer.reset_estimates()
-        change = chain.manifests[-1].change if chain.manifests else None
-        self.pacer.record_announcement(change.patch_size_bytes if change else 0, reply.fleet_rates)
+        self.pacer.fleet_rates = reply.fleet_rates or self.pacer.fleet_rates
         self._is_next_version_expected = reply.is_invited and not (reply.job and reply.job.is_finished)
 
     @property
@@ -154,6 +157,8 @@ class JobState:
         if self._restoration is not None or self.privacy.violation is not None:
             return
         now, was_resyncing = snapshot.now, self.sync.is_resyncing
+        if self._announced_at is not None and self.sync.installed_version == self.announced_version:
+            self.pacer.install_seconds, self._announced_at = now - self._announced_at, None
         usual_rate, get_deadline = self.pacer.upload_rate.bytes_per_second, self.assignments.get_deadline
         advance_uploads(self._uploads, self.announced_version, servers, now, usual_rate, get_deadline)
         has_foreign_updates = self.sync.installed_version < 0 and self._uploads

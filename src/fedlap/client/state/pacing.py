@@ -12,6 +12,10 @@ from fedlap.protocol.job import JobDescriptor
 # Time kept before the deadline for jitter that does not grow with the upload, as a share of a round.
 _JITTER_SHARE = 0.03
 _ASSUMED_UPLINK_FACTOR = 0.5
+# A client that has measured no transfer plans with this share of the fleet's median upload rate.
+_UNMEASURED_RATE_SHARE = 0.5
+# Without that either, it reserves this share of its training time for the upload.
+_UNMEASURED_UPLOAD_SHARE = 0.25
 _MIN_SAMPLE_BYTES = 24 * 1024
 _MIN_SAMPLE_SECONDS = 1.0
 _OUTLIER_FACTOR = 3.0
@@ -66,6 +70,8 @@ class RoundTimes(NamedTuple):
     step_count: int
     max_step_count: int
     """Steps beyond step_count run only before a known stop time."""
+    encoding_seconds: float = 0.0
+    """Follows the grace."""
 
     @property
     def grace_seconds(self) -> float:
@@ -138,10 +144,11 @@ class Pacer:
         self._previous_step_seconds, self._previous_overhead_seconds = math.inf, 0.0
         """As measured in the last round, with any suspension."""
         self._finish_seconds = 0.0
-        self._encode_seconds = (0.0, 0.0)
+        self._encode_seconds: tuple[float, ...] = ()
         self._started_at = 0.0
-        self._patch_size_bytes = 0
-        self._fleet_rates: LinkRates | None = None
+        self.fleet_rates: LinkRates | None = None
+        self.install_seconds = 0.0
+        """From the announcement of the latest installed version until its install."""
 
     def record_round_start(self, now: float) -> None:
         self._started_at = now
@@ -169,13 +176,13 @@ class Pacer:
 
     def record_encoding(self, duration_seconds: float) -> None:
         """Record the time from the end of training until the update was encoded and checked."""
-        self._encode_seconds = (self._encode_seconds[1], duration_seconds)
+        self._encode_seconds = (*self._encode_seconds[-1:], duration_seconds)
 
     def reset_estimates(self) -> None:
         """Forget the estimates that only a trained round can correct."""
         self.upload_rate = RateEstimator()
         self.step_seconds = self._finish_seconds = self._min_lead_seconds = 0.0
-        self.record_encoding(0.0)
+        self._encode_seconds = ()
 
     def compute_stop_time(self, block: int, deadline: float, transfer_seconds: float | None) -> float:
         """Return the latest end of training after which the upload is in time.
@@ -184,14 +191,15 @@ class Pacer:
         the largest width that fits into `transfer_seconds`, and only otherwise for the smallest. Jitter only
         lowers a larger width, so that gets back the steps' allowance for it. See journal/idle-clients.md.
         """
-        download_seconds = self._patch_size_bytes / (self.download_rate.bytes_per_second or math.inf)
         delay_seconds = self.pace.delay_seconds if self.pace else 0.0
-        width = self._find_width(block, (transfer_seconds or 0.0) - download_seconds - delay_seconds)
+        width = self._find_width(block, (transfer_seconds or 0.0) - self.install_seconds - delay_seconds)
         jitter_seconds = add_jitter(self.step_seconds, self._step_budget) - self.step_seconds
         reserved_seconds = max(
             self._estimate_delivery_seconds(block, width) - jitter_seconds,
             self._estimate_delivery_seconds(block, self._scheme.widths[-1]),
         )
+        if self._estimate_upload_rate() is None:
+            reserved_seconds += _UNMEASURED_UPLOAD_SHARE * self.step_seconds * self._step_budget
         return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
@@ -218,10 +226,6 @@ class Pacer:
             return width
         return max(min(width, max_stripes), self._scheme.widths[-1])
 
-    def record_announcement(self, patch_size_bytes: int, fleet_rates: LinkRates | None) -> None:
-        self._patch_size_bytes = patch_size_bytes
-        self._fleet_rates = fleet_rates or self._fleet_rates
-
     def _find_width(self, block: int, seconds: float) -> int:
         for width in self._scheme.widths[:-1]:
             if self._estimate_delivery_seconds(block, width) <= seconds:
@@ -233,6 +237,7 @@ class Pacer:
         self.step_seconds, self._step_budget = times.step_seconds, times.step_count
         self._min_lead_seconds = max(times.min_step_count - 1, 0) * times.step_seconds
         self._finish_seconds = times.grace_seconds
+        self._encode_seconds = self._encode_seconds or (times.encoding_seconds,)
         seconds = times.correction_seconds + times.lead_seconds + times.step_count * times.step_seconds
         seconds *= self._job.spec.local_steps / times.step_count
         self.pace = PaceReport(round_number, *map(_limit_seconds, (seconds, times.grace_seconds)))
@@ -252,11 +257,17 @@ class Pacer:
         elapsed_seconds = progress.last_step_at - self._started_at + self._finish_seconds
         return elapsed_seconds - progress.step_count * progress.step_seconds
 
-    def _estimate_delivery_seconds(self, block: int, width: int) -> float:
+    def _estimate_upload_rate(self) -> float | None:
         rate, download_rate = self.upload_rate.expected_rate, self.download_rate.bytes_per_second
-        if rate is None and (fleet := self._fleet_rates) is not None:
-            rate = fleet.upload * (download_rate / fleet.download if download_rate else 1.0)
+        if rate is None and (fleet := self.fleet_rates) is not None:
+            rate = fleet.upload * (
+                download_rate / fleet.download if download_rate else _UNMEASURED_RATE_SHARE
+            )
         elif rate is None and download_rate is not None:
             rate = _ASSUMED_UPLINK_FACTOR * download_rate
+        return rate
+
+    def _estimate_delivery_seconds(self, block: int, width: int) -> float:
+        rate = self._estimate_upload_rate()
         size_bytes = compute_planned_size(self._scheme, self._job.layout.blocks[block].parameter_count, width)
-        return min(self._encode_seconds) + (size_bytes / rate if rate else 0.0)
+        return min(self._encode_seconds, default=0.0) + (size_bytes / rate if rate else 0.0)

@@ -44,6 +44,12 @@ class Delivery:
         seconds = (self.update.payload.size_bytes - self._held_bytes) / bytes_per_second
         return max(seconds - (now - self._started_at), 0.0) if self._is_sending else seconds
 
+    def create_query(self) -> "Delivery":
+        """Return a delivery that first asks the aggregator which has answered this one."""
+        query = Delivery(self.update, is_new=False)
+        query._aggregator = self._aggregator
+        return query
+
     def suspend(self) -> None:
         """Cancel a running PUT. The next request asks how much of it the aggregator holds."""
         if self._is_sending:
@@ -174,17 +180,15 @@ class Upload:
             is_held = servers.aggregator_list_version == list_version or servers.has_incarnation(incarnation)
             if is_held and now < self.query_at:
                 return
-            self.receipt, self.delivery = (
-                None,
-                Delivery(self.delivery.update, is_new=False, was_lost=not is_held),
-            )
+            resend = Delivery(self.delivery.update, is_new=False, was_lost=True)
+            self.receipt, self.delivery = None, self.delivery.create_query() if is_held else resend
         if may_send or self.delivery.operation is not None:
             self.delivery.advance(servers, now, usual_rate)
 
     def query_status(self) -> None:
         """Ask for the update's status now, unless a request is running."""
         if self.delivery is not None and not isinstance(self.delivery.operation, SendUpdate):
-            self.receipt, self.delivery = None, Delivery(self.delivery.update, is_new=False)
+            self.receipt, self.delivery = None, self.delivery.create_query()
 
     def handle_delivery(self, ended: Ended, servers: ServerDirectory, now: float) -> UploadReply | None:
         """Return the aggregator's answer, if it is final."""

@@ -33,6 +33,8 @@ class InvitedClient:
     was_assigned: bool = False
     has_delivered: bool = False
     pace: PaceReport | None = None
+    first_download_rate: float | None = None
+    """The last one that it reported without an upload rate. Downloads just after a commit are slower."""
     offset: float | None = None
     """Logarithm of its training time / the block's cost."""
     task_end: float = math.inf
@@ -54,6 +56,8 @@ class InvitedClient:
         self.report, self.reported_at = report, reported_at
         self.present_until = reported_at + report_timeout_seconds
         self.pace = report.pace or self.pace
+        if report.upload_bytes_per_second is None:
+            self.first_download_rate = report.download_bytes_per_second
         self.task_end = get_task_end(report, reported_at)
 
     def record_delivery(self, round_number: int, elapsed_seconds: float | None) -> None:

@@ -28,6 +28,9 @@ _MAX_SAMPLE_COUNT = 512
 _QUORUM_SHARE = 1 / 3
 # No single client controls the median of this many values.
 _ROBUST_SAMPLE_COUNT = 3
+# The catch-up rates of this share of the members may raise the fleet's download rate by up to this factor.
+_RATIO_SHARE = 0.05
+_MAX_CATCH_UP_FACTOR = 4
 # Reports are untrusted. This bound keeps every estimate, and the replicated hints, finite and above 0.
 _MAX_LOG_SECONDS = 16.0
 # Steps that clients lose beyond the plan reveal delays that none of them measures. They act two rounds later.
@@ -110,6 +113,14 @@ class FleetEstimator:
         self._median_offset = compute_median(np.array(offsets))
         upload = self._find_median_rate([client.report.upload_bytes_per_second for client in sample])
         download = self._find_median_rate([client.report.download_bytes_per_second for client in sample])
+        # A client without an upload rate scales the fleet's by the download rate of its catch-up.
+        ratios = [
+            client.first_download_rate / client.report.upload_bytes_per_second
+            for client in sample
+            if client.first_download_rate and client.report.upload_bytes_per_second
+        ]
+        if upload and download and len(ratios) >= max(_ROBUST_SAMPLE_COUNT, _RATIO_SHARE * len(sample)):
+            download = min(max(upload * median(ratios), download), _MAX_CATCH_UP_FACTOR * download)
         self._rates = LinkRates(round(upload), round(download or upload)) if upload else None
         # One client cannot move the lower median.
         self._delay_seconds = median_low([item.pace.delay_seconds for item in sample if item.pace] or [0.0])
@@ -124,8 +135,11 @@ class FleetEstimator:
         offsets = [0.0 if item.offset is None else item.offset - self._median_offset for item in clients]
         uploads = downloads = [math.inf]
         if rates := self._rates:
-            uploads = [item.report.upload_bytes_per_second or rates.upload for item in clients]
             downloads = [item.report.download_bytes_per_second or rates.download for item in clients]
+            uploads = [
+                item.report.upload_bytes_per_second or download * rates.upload / rates.download
+                for item, download in zip(clients, downloads, strict=True)
+            ]
         parameter_count, widths = self._job.layout.blocks[block].parameter_count, self._scheme.widths
         preferred_seconds, min_seconds = (
             np.divide(compute_planned_size(self._scheme, parameter_count, width), uploads)
@@ -156,7 +170,9 @@ class FleetEstimator:
 
 def _compute_commit_seconds(previous: RoundSummary | None, summary: RoundSummary) -> float:
     """Omit repeated attempts, and the wait for `previous`, with which one outage would count twice."""
-    seconds = summary.commit_seconds
+    seconds = summary.commit_seconds + sum(
+        summary.step_seconds.get(key, 0.0) for key in ("store", "replicate")
+    )
     if previous is not None and previous.committed_unix_seconds < summary.committed_unix_seconds:
         seconds = min(seconds, summary.committed_unix_seconds - previous.committed_unix_seconds)
     return seconds - summary.step_seconds.get("retries", 0.0)

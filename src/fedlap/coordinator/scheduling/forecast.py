@@ -16,6 +16,8 @@ MIN_FIT = 0.2
 """A smaller share of a round is not worth its privacy cost."""
 USEFUL_FIT = 0.8
 """A client whose task leaves it less of a round is replaced ahead."""
+# Half of the clients without measurements are slower than assumed. Their tasks need this many spare periods.
+_UNMEASURED_MARGIN_PERIODS = 0.25
 
 
 class RoundSpan(NamedTuple):
@@ -37,6 +39,7 @@ class Forecast:
         self.clients, self._times = clients, times
         self.idle_times: Seconds = np.array([client.idle_at for client in clients])
         self._task_ends: Seconds = np.array([client.task_end for client in clients])
+        self._is_unmeasured = np.array([not client.report.upload_bytes_per_second for client in clients])
 
     def add_round(self, span: RoundSpan, client_ids: Sequence[str]) -> None:
         """Let the clients in `client_ids` train the round."""
@@ -73,5 +76,6 @@ class Forecast:
             times.preferred_upload_seconds,
         )
         start_times = np.maximum(idle_times, span.opened_at + times.download_seconds)
+        task_ends = task_ends - _UNMEASURED_MARGIN_PERIODS * plan.period_seconds * self._is_unmeasured
         stop_times = np.minimum(task_ends, span.deadline) - upload_seconds
         return np.asarray(np.clip(stop_times - start_times, 0.0, plan.train_seconds * times.train_seconds))

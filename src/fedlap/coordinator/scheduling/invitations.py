@@ -35,6 +35,8 @@ _MAX_REPORTS_PER_SECOND = 1000
 _IDLE_CHECK_IN_SHARE = 0.25
 # Some arrive too late in their task or in the round.
 _CHECK_INS_PER_MISSING_CLIENT = 2.0
+# Rotation prefers the clients that check in during this many periods before they would be too late.
+_ROTATION_PERIODS = 0.3
 # The most invited clients per required one, however short their tasks are.
 _MAX_INVITATION_FACTOR = 3
 # Clients that cannot load the model check in too, which raises that rate by up to 1 / this.
@@ -86,6 +88,8 @@ class Invitations:
         self.withdrawn_ids: set[str] = set()
         self.min_task_end: float | None = None
         """An earlier end leaves a new client no useful round. None until the period is known."""
+        self.invite_before = -math.inf
+        """A client that is invited later is not ready for the same cohort as one that is invited now."""
         self._missing_count = 0.0
         """The largest lack of capacity since the latest version, or half of the previous one."""
         self.budget = CatchUpBudget(job)
@@ -408,4 +412,5 @@ class Invitations:
         if counts and self.supply.get_affordable_count(report.check_in) >= counts[-1] + lead_rounds:
             counts.pop()
             return True
-        return self.budget.try_spend(report.check_in, self.latest_version)
+        is_early = now < self.invite_before - _ROTATION_PERIODS * self.round_seconds
+        return self.budget.try_spend(report.check_in, self.latest_version, is_early)

@@ -34,6 +34,8 @@ _WORK_TOLERANCE = 0.002
 _MIN_SELECTION_FACTOR = 1.05
 # The cohort suffices with this many standard deviations fewer updates than the mean.
 _COHORT_DEVIATION_COUNT = 2.5
+# A round below min_updates takes over twice as long, and replaces members. So that margin is larger.
+_MIN_UPDATES_DEVIATION_COUNT = 5.0
 # The period lets at least 40% of the clients finish every step, so that no fast minority can set it.
 _CANDIDATE_QUANTILES = np.linspace(0.4, 1, 25)
 _STALL_TIMEOUT_RANGE_SECONDS = (1.0, 20.0)
@@ -82,11 +84,16 @@ class PeriodPlan:
     counted_work: float
     """Expected steps of the best clients_per_round updates / their local_steps."""
     median_step_share: float
+    delivery_share: float
     reasons: tuple[str, ...]
 
     @property
     def margin_seconds(self) -> float:
         return _MARGIN_SHARE * self.period_seconds
+
+    def count_usual_updates(self, cohort_size: int) -> float:
+        """Return the number of updates that most rounds without a fault reach."""
+        return _count_updates(cohort_size, self.delivery_share, 1.0)
 
     def predict_end(self, previous_end: float, opened_at: float) -> float:
         """Keep the clients training without a pause, unless the base version was too late for that."""
@@ -101,13 +108,12 @@ def compute_stall_timeout(period_seconds: float) -> float:
 
 def compute_first_cohort_size(job: JobDescriptor) -> int:
     """Return the size that equal clients need. More would only add to the load of the first uploads."""
-    required_count = job.spec.clients_per_round
-    sizes = (
-        size
-        for size in range(required_count, job.max_cohort_size)
-        if _count_updates(size, UNMEASURED_DELIVERY_SHARE, _COHORT_DEVIATION_COUNT) >= required_count
+    return max(
+        _find_cohort_size(
+            job, job.spec.clients_per_round, UNMEASURED_DELIVERY_SHARE, _COHORT_DEVIATION_COUNT
+        ),
+        _find_cohort_size(job, job.min_updates, UNMEASURED_DELIVERY_SHARE, _MIN_UPDATES_DEVIATION_COUNT),
     )
-    return next(sizes, job.max_cohort_size)
 
 
 def compute_min_cohort_size(job: JobDescriptor, delivery_share: float) -> int:
@@ -152,7 +158,10 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         window_seconds += _MARGIN_SHARE * period_seconds
 
     required_count = job.spec.clients_per_round
-    min_size = min(math.ceil(_MIN_SELECTION_FACTOR * required_count), job.max_cohort_size)
+    min_size = max(
+        min(math.ceil(_MIN_SELECTION_FACTOR * required_count), job.max_cohort_size),
+        _find_cohort_size(job, job.min_updates, fleet.delivery_share, _MIN_UPDATES_DEVIATION_COUNT),
+    )
     safe_works = {
         size: _compute_counted_work(
             job, step_shares[index], size, fleet.delivery_share, _COHORT_DEVIATION_COUNT
@@ -178,6 +187,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         cohort_size=cohort_size,
         max_stripes=_count_releasable_stripes(job, fleet, period_seconds, cohort_size),
         counted_work=work,
+        delivery_share=fleet.delivery_share,
         median_step_share=float(np.median(step_shares[index])),
         reasons=(
             f"the period is {period_seconds:.1f} s, limited by {limit}: the median client trains for "
@@ -236,6 +246,16 @@ def _count_updates(cohort_size: int, delivery_share: float, deviation_count: flo
     """Return the number of updates that is `deviation_count` standard deviations below the mean."""
     deviation = deviation_count * math.sqrt(cohort_size * delivery_share * (1 - delivery_share))
     return max(cohort_size * delivery_share - deviation, 1.0)
+
+
+def _find_cohort_size(job: JobDescriptor, update_count: int, delivery_share: float, deviations: float) -> int:
+    """Return the smallest size for which `_count_updates` reaches `update_count`, or max_cohort_size."""
+    return bisect.bisect(
+        range(job.max_cohort_size),
+        False,
+        min(update_count, job.max_cohort_size),
+        key=lambda size: _count_updates(size, delivery_share, deviations) >= update_count,
+    )
 
 
 def _compute_counted_work(

@@ -20,6 +20,7 @@ from collections.abc import Set
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
+from fedlap.aggregation.sizing.upload_margin import LARGER_WIDTH_FACTOR
 from fedlap.coordinator.scheduling.member_timeouts import MemberTimeouts
 from fedlap.coordinator.scheduling.planner import UNMEASURED_SECONDS, PeriodPlan, compute_stall_timeout
 from fedlap.coordinator.scheduling.resends import ResendWindow
@@ -30,6 +31,8 @@ _GRACE_FACTOR = 3.0
 _MAX_GRACE_PERIODS = 0.3
 # An upload that is sent again gets this multiple of the planned transfer time, within the round's allowance.
 _SLOWEST_TRANSFER_FACTOR = 2.0
+# Lost updates are awaited until this many periods after the deadline, or after an outage for one grace.
+_MAX_RESEND_PERIODS = 2 / 3
 # Some client of a large cohort is always late. Waiting for it would use up the slack of every round.
 _COMPLETE_SHARE = 0.99
 # A new training time revises a deadline only beyond this relative change, because that wakes every client.
@@ -218,9 +221,8 @@ class RoundMachine:
 
     def count_missing_members(self, now: float) -> int:
         """Return how many further members it needs for min_updates, with a margin for their dropouts."""
-        return math.ceil(MAX_SELECTION_FACTOR * self._count_required_updates()) - self._count_viable_members(
-            now
-        )
+        required_count = math.ceil(MAX_SELECTION_FACTOR * self._count_required_updates())
+        return required_count - self._count_viable_members(now)
 
     def handle_event(self, event: Event, now: float) -> None:
         match event:
@@ -251,7 +253,7 @@ class RoundMachine:
                     self.progress.delivered_ids - delivered_ids, event.loss_count, now
                 )
                 if event.has_unknown_losses and not self.progress.has_unknown_losses:
-                    self._resends.record_losses(set(self.client_ids) - delivered_ids, event.loss_count, now)
+                    self._resends.start_time = now
                 if not delivered_ids <= self.progress.delivered_ids:
                     self._last_delivery_at = now
                 if not self.progress.delivered_ids <= delivered_ids:
@@ -394,20 +396,26 @@ class RoundMachine:
         )
 
     def _awaits_resends(self, plan: PeriodPlan, due_at: float, now: float) -> bool:
-        """Repeated losses delay a round by at most two periods."""
-        missing_ids = set(self.client_ids) - self.progress.delivered_ids
-        if not self.progress.has_unknown_losses:  # The check-ins of those clients are lost too.
+        """Return whether present members are sending lost uploads again, and most can finish in time."""
+        progress, start_time = self.progress, self._resends.start_time
+        missing_ids = set(self.client_ids) - progress.delivered_ids
+        if not progress.has_unknown_losses:  # The check-ins of those clients are lost too.
             missing_ids &= self._clients.active_ids
-        seconds = plan.margin_seconds + compute_stall_timeout(plan.period_seconds)
-        if self.progress.active_upload_count:
-            upload_seconds = min(
-                self.transfer_seconds or 0.0, _SLOWEST_TRANSFER_FACTOR * plan.transfer_seconds
-            )
-            seconds = max(seconds, plan.margin_seconds + upload_seconds)
-        else:
+        # Nobody knows whose uploads were incomplete, and some members are missing in every round.
+        is_short = self._count_updates() < plan.count_usual_updates(len(self.client_ids))
+        if not (is_short and (progress.active_upload_count or progress.has_unknown_losses)):
             missing_ids &= self._resends.lost_ids
-        latest_time = max(due_at, self._oldest_since) + 2 * plan.period_seconds
-        return bool(missing_ids) and now < min(self._resends.start_time + seconds, latest_time)
+        seconds = compute_stall_timeout(plan.period_seconds)
+        if progress.active_upload_count:
+            slowest_seconds = _SLOWEST_TRANSFER_FACTOR * plan.transfer_seconds
+            seconds = max(seconds, min(self.transfer_seconds or 0.0, slowest_seconds))
+        latest_time = max(
+            due_at + _MAX_RESEND_PERIODS * plan.period_seconds,
+            self._oldest_since + _MAX_GRACE_PERIODS * plan.period_seconds,
+        )
+        median_seconds = plan.transfer_seconds / LARGER_WIDTH_FACTOR if plan.rates else 0.0
+        end_time = min(start_time + plan.margin_seconds + seconds, latest_time)
+        return bool(missing_ids) and start_time + median_seconds < latest_time and now < end_time
 
     @property
     def _is_period_inflated(self) -> bool:

@@ -306,6 +306,7 @@ class Scheduler:
             )
             ready_at = now + _CATCH_UP_FACTOR * load_seconds + self._next_plan.margin_seconds
             delay_seconds = max(math.ceil((ready_at - opened_at) / period_seconds), 0) * period_seconds
+            invitations.invite_before = now + opened_at + delay_seconds - ready_at
         if span := self._predict_next_span(opened_at):
             forecast = self._create_forecast(self.open_rounds)
             capacities = forecast.compute_capacities(span, delay_seconds).tolist()
@@ -354,8 +355,9 @@ class Scheduler:
 
     def _create_round(self, job: JobRecord, number: int, now: float) -> RoundMachine:
         opened_at = now
-        if (base_version := self.descriptor.get_base_version(number)) and number > job.resumed_version:
-            # The minimum limits the effect of a former leader's clock.
+        base_version = self.descriptor.get_base_version(number)
+        if base_version and number > job.resumed_version and now == self._started_at:
+            # A former leader announced the base. The minimum limits the effect of its clock.
             opened_at = min(job.history[base_version - 1].committed_unix_seconds, now)
         self._step_budget = self.step_budgets[number] = choose_step_budget(
             self.descriptor, job.history, self._step_budget, self._min_budget_share

@@ -20,8 +20,6 @@ from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 
 _SATURATED_BUDGET_CUT = 0.8
-# Ready clients beyond the cohort, which replace dropouts at once.
-_STANDBY_SHARE = 0.05
 # A member keeps its assignment if it loses less than this share of its steps.
 _FIT_TOLERANCE = 0.03
 # Below this fit a client ranks last, whatever its budget and the others' failures.
@@ -47,7 +45,8 @@ class CatchUpBudget:
         self._balance = min(self._balance + self._reserve, limit) if cohort else 0.0
         self._median_contribution = median([client.report.contributed_rounds for client in cohort] or [0])
 
-    def try_spend(self, check_in: CheckIn, version: int) -> bool:
+    def try_spend(self, check_in: CheckIn, version: int, is_early: bool) -> bool:
+        """An early client would wait for most of a round, so it gets only what the last round left."""
         missed_count = version - min(max(check_in.manifest_version, 0), version)
         if check_in.contributed_rounds == 0:
             cost, reserve = compute_tenure(self._job, missed_count, NEW_CLIENT_CATCH_UP_RATIO), 0.0
@@ -58,7 +57,7 @@ class CatchUpBudget:
             )
         else:
             return False
-        is_affordable = self._balance >= cost + reserve
+        is_affordable = self._balance >= cost + reserve + is_early * self._reserve
         self._balance -= cost * is_affordable
         return is_affordable
 
@@ -77,7 +76,7 @@ def compute_budget_lead(job: JobDescriptor, number: int) -> int:
 
 def count_required_clients(cohort_size: int) -> int:
     """Return the size of the cohort with its standby clients."""
-    return cohort_size + int(_STANDBY_SHARE * cohort_size + math.sqrt(cohort_size) / 2)
+    return cohort_size + int(math.sqrt(cohort_size + 1) / 2)
 
 
 def select_cohort(

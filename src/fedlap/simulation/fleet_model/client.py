@@ -83,14 +83,16 @@ class Client:
             self.invited_at = now
             self._usable_at = self._base_usable_at = now + self._unfinished_seconds
             service.connected[self.client_id] = self
-        self._pacer.record_announcement(round(service.patch_bytes), service.fleet_rates)
+        self._pacer.fleet_rates = service.fleet_rates
         if missed_count := service.job.latest_version - self._version:
             size_bytes = _WIRE_FACTOR * service.compute_catch_up_bytes(missed_count)
             seconds = service.compute_transfer_seconds(size_bytes, self.profile.downlink_bytes_per_second)
             self._pacer.download_rate.add_sample(round(size_bytes / _WIRE_FACTOR), seconds, False)
             service.figures.download_bytes += size_bytes
             seconds += service.latency_seconds * (min(missed_count, len(service.block_seconds)) - 1)
+            seconds += service.draw_install_seconds()
             start_time = max(now, self._usable_at)
+            self._pacer.install_seconds = start_time + seconds - now
             self._base_usable_at = self._usable_at if missed_count == 1 else start_time + seconds
             self._version, self._usable_at = service.job.latest_version, start_time + seconds
         self._clock.call_at(self._usable_at, self._finish_download, self._session)
@@ -131,6 +133,7 @@ class Client:
         if self.is_invited:
             self._service.report_client(self)
         self._stop_session()
+        self._pacer = Pacer(self._service.descriptor, self._service.scheme)
         self._check_in(self._session)
 
     def _stop_session(self) -> None:
@@ -217,12 +220,14 @@ class Client:
         first_step = StepProgress(
             1, self._started_at, step_seconds, self._started_at + step_seconds, times=self._times
         )
+        had_pace = pacer.pace is not None
+        pacer.record_steps(number, first_step)
         stop_time = pacer.compute_stop_time(terms.block, self._get_deadline(terms), terms.transfer_seconds)
 
         def get_progress(count: int) -> StepProgress:
             return first_step.add_step(count, self._started_at + count * step_seconds, local_steps, stop_time)
 
-        had_pace, progress = pacer.pace is not None, get_progress(step_count)
+        progress = get_progress(step_count)
         if progress.should_continue and number in self._service.rounds:
             pacer.record_steps(number, progress)
             last_count = local_steps

@@ -36,6 +36,8 @@ class Assumptions:
     jump_exponent: float = 0.1
     """A jump over n passes is n ** this times as large as a patch."""
     latency_seconds: float = 0.02
+    install_seconds: float = 0.0
+    """The mean time that a client needs for a version besides the transfer."""
     commit_seconds: float = 0.15
     commit_seconds_per_parameter: float = 1e-7
     commit_seconds_per_client: float = 2e-4
@@ -124,6 +126,10 @@ class Service:
     def compute_transfer_seconds(self, size_bytes: float, link_rate: float) -> float:
         seconds = self._capacity.compute_transfer_seconds(size_bytes, link_rate, self.clock.now)
         return self.latency_seconds + seconds * self.random.lognormvariate(0.02, 0.03)
+
+    def draw_install_seconds(self) -> float:
+        seconds = self._assumptions.install_seconds
+        return seconds and seconds * self.random.uniform(0.5, 1.5)
 
     def get_update_size(self, block: int, width: int) -> int:
         return self.scheme.compute_update_size(self.descriptor.layout.blocks[block].parameter_count, width)
