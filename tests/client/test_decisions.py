@@ -118,9 +118,9 @@ def test_a_slow_install_lowers_the_width_instead_of_costing_steps() -> None:
     assert pacer.compute_stop_time(0, 100.0, 15.0) == expected_stop_time
 
 
-def test_a_client_without_any_rate_reserves_a_quarter_of_its_training_for_the_upload() -> None:
+def test_a_client_without_any_rate_reserves_a_quarter_of_the_transfer_time() -> None:
     run_steps(pacer := create_pacer(), [0.0, 1.0, 2.0])
-    assert pacer.compute_stop_time(0, 100.0, None) == 95.0
+    assert pacer.compute_stop_time(0, 100.0, 20.0) == 95.0
 
 
 def test_one_measured_encoding_is_reserved_in_the_next_round() -> None:

@@ -14,7 +14,7 @@ _JITTER_SHARE = 0.03
 _ASSUMED_UPLINK_FACTOR = 0.5
 # A client that has measured no transfer plans with this share of the fleet's median upload rate.
 _UNMEASURED_RATE_SHARE = 0.5
-# Without that either, it reserves this share of its training time for the upload.
+# Without that either, it reserves this share of the round's transfer_seconds for the upload.
 _UNMEASURED_UPLOAD_SHARE = 0.25
 _MIN_SAMPLE_BYTES = 24 * 1024
 _MIN_SAMPLE_SECONDS = 1.0
@@ -199,7 +199,7 @@ class Pacer:
             self._estimate_delivery_seconds(block, self._scheme.widths[-1]),
         )
         if self._estimate_upload_rate() is None:
-            reserved_seconds += _UNMEASURED_UPLOAD_SHARE * self.step_seconds * self._step_budget
+            reserved_seconds += _UNMEASURED_UPLOAD_SHARE * (transfer_seconds or 0.0)
         return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
