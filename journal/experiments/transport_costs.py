@@ -14,6 +14,7 @@ from pathlib import Path
 import psutil
 import uvloop
 from aiohttp import web
+from OpenSSL import SSL
 
 from fedlap.operations.cluster.provisioning import get_node_directory, initialise_cluster, load_authority
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
@@ -43,11 +44,11 @@ def run_server(directory: Path, variant: str, is_listening, held_count) -> None:
             is_listening.set()
             await asyncio.Future()
 
-    create_context = server.create_server_context
+    create_context = node_server.create_server_context
 
     def create_context_with_tickets(*paths):
         context = create_context(*paths)
-        context.num_tickets = 2
+        context.set_session_cache_mode(SSL.SESS_CACHE_SERVER)
         return context
 
     if variant == "session_tickets":

@@ -7,6 +7,7 @@ and journal/masked-roofline.md.
 import asyncio
 import collections
 import contextlib
+import ctypes
 import errno
 import functools
 import os
@@ -15,8 +16,12 @@ import socket
 import ssl
 import sys
 import threading
+import time
 import types
 
+import numpy as np
+
+from fedlap.aggregation.masking import masked
 from fedlap.aggregator import server as aggregator_server
 from fedlap.aggregator.upload import accumulator, rounds, spool
 from fedlap.aggregator.upload import service as uploads
@@ -90,6 +95,34 @@ def use_small_buffers():
     workers.BUFFER_SIZE_BYTES = transfers._MAX_LOW_WATER_BYTES = 2**19
 
 
+def use_large_buffers():
+    workers.BUFFER_SIZE_BYTES, transfers._MAX_RECORDS_PER_BUFFER = 2**21, 256
+    transfers._MAX_LOW_WATER_BYTES = 7 * 2**18
+
+
+def repeat_in_interpreter(function_address, stream_address, buffer, min_size_bytes, max_call_count):
+    function = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int)(
+        function_address
+    )
+    size_bytes, call_count, result, address = 0, 0, 1, buffer.ctypes.data
+    while size_bytes < min_size_bytes and call_count < max_call_count:
+        if (result := function(stream_address, address + size_bytes, buffer.size - size_bytes)) <= 0:
+            break
+        size_bytes, call_count = size_bytes + result, call_count + 1
+    return np.array((size_bytes, call_count, result))
+
+
+def record_thread_seconds(path):
+    """Keep the CPU time of all threads but the event loop in `path`, for data_path.py."""
+    while True:
+        time.sleep(0.5)
+        other_seconds = time.process_time() - time.clock_gettime(
+            time.pthread_getcpuclockid(threading.main_thread().ident)
+        )
+        with open(path, "a") as file:
+            print(time.time(), other_seconds, file=file)
+
+
 def reuse_files():
     """Keep a round's files for the next one, and overwrite them with zeros instead of deleting them."""
     create_file, free_files, zeros = spool.Spool.create_file, collections.defaultdict(list), bytes(2**20)
@@ -158,6 +191,9 @@ VARIANTS = {
     "fold-on-arrival": lambda: fold_complete_uploads(1),
     "fold-complete-batches": lambda: fold_complete_uploads(32),
     "fold-from-file": lambda: setattr(rounds, "MAX_INLINE_BYTES", sys.maxsize),
+    "large-buffers": use_large_buffers,
+    "interpreted-records": lambda: setattr(transfers, "repeat_stream_call", repeat_in_interpreter),
+    "eight-slices": lambda: setattr(masked.MaskedScheme, "fold_batch_size", 8),
     "reused-files": reuse_files,
     "memory-spool": spool_in_memory,
     "no-spool": omit_spool,
@@ -166,3 +202,5 @@ VARIANTS = {
 if node := re.search(r"nodes/aggregator-(\d+)", " ".join(sys.orig_argv)):
     for name in os.environ["AGGREGATOR_VARIANTS"].split()[int(node[1]) - 1].split(","):
         VARIANTS[name]()
+    thread_path = os.path.join(os.environ["THREAD_TIME_DIRECTORY"], f"aggregator-{node[1]}")
+    threading.Thread(target=record_thread_seconds, args=[thread_path], daemon=True).start()
