@@ -60,5 +60,5 @@ for number, variant in enumerate(arguments.variants, start=1):
     times, thread_seconds = np.loadtxt(Path(thread_time_directory.name, node_id), unpack=True)
     thread_ms = 1000 * np.ptp(thread_seconds[times >= uploads[0].start_time - 2]) / update_counts[node_id]
     print(
-        f"{variant}: {milliseconds:.1f} ms per update, {thread_ms:.1f} in threads, {update_counts[node_id]} updates"
+        f"{variant}: {milliseconds:.1f} ms each, {thread_ms:.1f} in threads, {update_counts[node_id]} updates"
     )
