@@ -68,7 +68,8 @@ class TinyJob:
             await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == self.job_id)
         manifests = await self.get_manifests()
         for device in devices:
-            assert device.get_trainer_checksums() == manifests[-1].blocks
+            # In a private job the event has a public time, and a delayed trainer thread writes after it.
+            await wait_until(lambda item=device: item.get_trainer_checksums() == manifests[-1].blocks, 5)
             opening_indexes = [i for i, e in enumerate(device.events) if isinstance(e, events.JobOpened)]
             version = -1
             for event in device.events[opening_indexes[-1] :]:
