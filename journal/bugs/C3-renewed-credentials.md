@@ -25,5 +25,8 @@ The tests are `restarted_client_is_not_charged` in `test_credentials.py`, and `t
 **Each successful renewal doubled the hook's backoff,** until that exceeded a short token's lifetime. A 401 from a server that had accepted the token now resets it.
 `each_expiry_of_an_accepted_token_calls_the_hook_without_a_backoff` fails on 47fad43.
 
-**Cost.** A renewal can cost one round's training. An expired credential is charged once, for up to two rounds. `record.json` has one more optional field. After a refusal by key holders with a wrong clock, a client
+**A routine renewal trained a round again,** if no aggregator held the update at that moment. With an issuer, renewals are routine and the previous credential stays valid.
+Now only the key holders' refusal drops an update. `upload_continues_through_a_renewal` fails without that.
+
+**Cost.** A refused credential can cost one round's training and a second upload. An expired credential is charged once, for up to two rounds. `record.json` has one more optional field. After a refusal by key holders with a wrong clock, a client
 whose round closed without it waits for up to its backoff, from 30 s to 1 h.

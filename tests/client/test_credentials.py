@@ -52,10 +52,21 @@ def test_round_is_trained_again_with_a_new_credential_at_no_cost(renewal: str) -
     if renewal != "before_refusal":
         assert driver.list_running(ops.SendUpdate)
         driver.end(ops.SendUpdate, NOT_HELD)
+    if renewal in ("after_receipt", "at_restart"):
+        driver.end(ops.SendUpdate, REFUSAL)
     assert not driver.updates
     driver.train_round()
     assert list_credentials(driver) == [(1, ENROLMENT.credential), (1, "new")]
     assert driver.record.ledger == ledger
+
+
+def test_upload_continues_through_a_renewal() -> None:
+    driver = start_upload()
+    driver.end(ops.SendUpdate, UploadReply("received", "i0"))
+    driver.feed(ops.EnrolmentLoaded(NEW_ENROLMENT))
+    driver.end(ops.SendUpdate, NOT_HELD)
+    (send,) = driver.list_running(ops.SendUpdate)
+    assert send.ranges and list(driver.updates) == [1] and not driver.list_running(ops.TrainRound)
 
 
 def test_update_that_is_held_survives_a_renewal() -> None:

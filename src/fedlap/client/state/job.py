@@ -405,7 +405,7 @@ class JobState:
             case ops.DeleteUpdate():
                 ended.get_result()
                 self._uploads.remove(upload)
-            case ops.SendUpdate() as send if self._needs_new_envelope(send, ended.result):
+            case ops.SendUpdate() as send if self._needs_new_envelope(upload, send, ended.result):
                 logger.info("round %d is trained again, with the new credential", upload.round)
                 upload.local_operation = ops.DeleteUpdate(send.update)
                 self.assignments.reset_round(upload.round)
@@ -425,12 +425,14 @@ class JobState:
                     # The round may be unable to close without this client.
                     self.assignments.release_round(upload.round)
 
-    def _needs_new_envelope(self, send: ops.SendUpdate, reply: UploadReply | None) -> bool:
-        """Return whether the update has a replaced credential, and is refused or not held."""
-        digest = send.update.credential_digest
-        if reply is None or digest == self.privacy.credential_digest:
+    def _needs_new_envelope(self, upload: Upload, send: ops.SendUpdate, reply: UploadReply | None) -> bool:
+        """Return whether the key holders refuse the update's credential, which has been replaced.
+
+        A renewal alone is no reason, because the previous credential stays valid until it expires.
+        """
+        if reply is None or send.update.credential_digest == self.privacy.credential_digest:
             return False
-        return reply.reason == "envelope" or (reply.status == "partial" and not send.ranges and bool(digest))
+        return reply.reason == "envelope" or (reply.status == "partial" and upload.was_refused)
 
     def _save_update(self, upload: Upload, encoding: ops.EncodeUpdate, ended: ops.Ended, now: float) -> None:
         (payload, corrupt_blocks), metadata = ended.get_result(), encoding.metadata
