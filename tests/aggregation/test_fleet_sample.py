@@ -95,6 +95,14 @@ def test_revoked_clients_do_not_count_or_return_through_a_merge_but_a_new_token_
     assert leader.count_able_clients() == 3
 
 
+def test_a_device_that_the_issuer_has_revoked_does_not_count():
+    sample, token_id = FleetSample(), "issuer.1.1/a"
+    for client_id in "ab":
+        sample.record_report(ClientReport(client_id, CheckIn(), token_id=token_id), "job", 0, 0.0)
+    sample.apply_revocations({"device:a"}, 1)
+    assert sample.present.values.keys() == {"b"}
+
+
 def test_client_counts_for_a_week_after_its_check_in():
     sample, counts = record_clients(FleetSample(), range(4)), []
     for day in (6, 8):

@@ -6,6 +6,7 @@ import statistics
 import pytest
 from msgspec.structs import replace
 
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.scheduling.selection import count_required_clients
@@ -365,6 +366,18 @@ def test_round_1_without_a_pace_names_the_refused_credentials_that_block_it(spar
     code, message = scheduler.reason
     assert code == expected_code
     assert (f"refuse the credentials of {len(refused_ids)} clients" in message) == (spare_count < 0)
+
+
+@pytest.mark.parametrize(("prefix", "is_withdrawn"), [("subject", True), ("device", True), ("token", False)])
+def test_a_member_is_withdrawn_once_it_can_get_no_other_token(prefix, is_withdrawn):
+    fleet, sample = ScheduledFleet(11), FleetSample()
+    invitations = Scheduler(fleet.descriptor, fleet.job, 0.0, sample).invitations
+    client_id, token_id = fleet.job.cohorts[0].client_ids[0], "issuer.1/a"
+    invitations.record_reports([ClientReport(client_id, CheckIn("job", 0, 0), True, token_id=token_id)], 0.0)
+    assert client_id in invitations.clients
+    sample.apply_revocations({f"{prefix}:{token_id if prefix == 'token' else client_id}"}, 1)
+    invitations.apply_revocations()
+    assert (client_id in invitations.withdrawn_ids) == (client_id not in invitations.clients) == is_withdrawn
 
 
 def test_members_whose_deliveries_close_each_round_are_not_stalled():

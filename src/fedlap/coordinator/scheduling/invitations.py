@@ -25,6 +25,7 @@ from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import MAX_WAIT_SECONDS, CheckIn
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.wording import format_count
+from fedlap.security.generations import list_token_keys
 
 # Clients report this often, as a share of the period. The second report after a commit is then recent
 # enough to reveal most dropouts before the next cohort is selected.
@@ -62,8 +63,6 @@ class Invitations:
         self._oldest_member_ids: set[str] = set()
         self._exhausted = ClientCounter()
         """Clients that have reported too little privacy budget for the oldest open round."""
-        self._refused = ClientCounter()
-        """Clients that have reported that the key holders refuse their credential."""
         self._excluded_until: dict[str, int] = {}
         self._interrupted_ids: set[str] = set()
         """Clients that have withdrawn before a delivery, and are not in _reinstated_until."""
@@ -151,7 +150,8 @@ class Invitations:
         if exhausted_count := self._exhausted.estimate_count():
             clients = format_count(exhausted_count, "client has", "clients have")
             parts.append(f"{clients} too little privacy budget left")
-        if refused_count := self._refused.estimate_count():
+        refused_clients = self._fleet.get_failed_clients(self._job.job_id, "credential_refused")
+        if refused_count := refused_clients.estimate_count():
             parts.append(f"the key holders refuse the credentials of {format_count(refused_count, 'client')}")
         if self.budget.saturation:
             parts.append("busy aggregators limit the catch-up traffic")
@@ -183,7 +183,6 @@ class Invitations:
                 self._job.spec.periods,
             )
             self._exhausted.record_client(client_id, not self._can_pay(check_in))
-            self._refused.record_client(client_id, check_in.is_credential_refused)
             if not check_in.is_available or check_in.task_end_seconds == 0:
                 if (
                     client is not None
@@ -222,12 +221,12 @@ class Invitations:
         if self._revocation_change_count == fleet.revocation_change_count:
             return False
         self._revocation_change_count = fleet.revocation_change_count
-        for client_id in {*self.clients, *self._member_ids, *self._exhausted.values, *self._refused.values}:
+        for client_id in {*self.clients, *self._member_ids, *self._exhausted.values}:
             client = self.clients.get(client_id)
-            if f"subject:{client_id}" in fleet.revocations:
-                self.withdrawn_ids |= {client_id} & self._member_ids
-                for table in (self.clients, self._exhausted.values, self._refused.values):
-                    table.pop(client_id, None)
+            _, *client_keys = list_token_keys(client_id, client.token_id if client else "")
+            if any(key in fleet.revocations for key in client_keys):
+                self.withdraw_client(client_id)
+                self._exhausted.values.pop(client_id, None)
             # A member whose token is revoked stays invited, since it may be about to get another.
             elif (
                 client and client_id not in self._member_ids and fleet.is_revoked(client_id, client.token_id)
