@@ -6,16 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_epsilon, compute_max_cost
+from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.client.interfaces import JobCharges, PrivacyLedger
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.coordinator.api.planning_inputs import fetch_policy
 from fedlap.operations.custody.key_holders import PolicyOptions
+from fedlap.operations.job_control.job_file import choose_default_policy
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.client.test_privacy import ENROLMENT, create_private_chain
+from tests.coordinator.jobs import create_job
 from tests.coordinator.test_budget_planning import run_planner
 
 POLICY = PrivacyPolicy(min_sum_size=2, budget_period="month", budget_start=date(2027, 1, 1))
@@ -126,3 +129,16 @@ def test_a_change_of_the_period_forgets_no_cost_and_lifts_no_limit():
 def test_compute_epsilon_inverts_compute_max_cost(epsilon):
     assert compute_epsilon(compute_max_cost(epsilon)) == pytest.approx(epsilon)
     assert compute_epsilon(1e6) > 5e5
+
+
+@pytest.mark.parametrize("periods", [("2027-03",), ("undated", "2027-W13"), ("undated",)])
+@pytest.mark.parametrize(("cohort_size", "epsilon"), [(2, 40.0), (200, None)])
+def test_a_validation_without_a_cluster_assumes_the_budget_period_that_the_job_names(
+    periods, cohort_size, epsilon
+):
+    job, _ = create_job(
+        clients_per_round=cohort_size, privacy_epsilon=epsilon, periods=periods, secure_aggregation=True
+    )
+    text = describe_privacy(plan_job(job, choose_default_policy(job.spec)))
+    assert f"{periods[-1]}: epsilon {epsilon or 8:g}," in text
+    assert f"a client's epsilon is at most {epsilon or 8:g}." in text

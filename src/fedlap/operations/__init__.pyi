@@ -38,6 +38,8 @@ from .job_control.jobs import ExportedVersion as ExportedVersion
 from .job_control.jobs import JobNotFinishedError as JobNotFinishedError
 from .job_control.jobs import export_job as export_job
 from .job_control.jobs import submit_job_file as submit_job_file
+from .job_control.jobs import validate_continuation as validate_continuation
+from .job_control.jobs import validate_evaluation as validate_evaluation
 from .job_control.jobs import wait_for_job as wait_for_job
 from .job_control.jobs import watch_job as watch_job
 from .operator_client import OperatorClient as OperatorClient

@@ -6,14 +6,16 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.model.importer import InspectModel, WriteBlob, import_checkpoint
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_descriptor, validate_new_spec
-from fedlap.protocol.key_holder_messages import PolicyReply
+from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
 from fedlap.protocol.operator_messages import ImportedModel
-from fedlap.protocol.privacy import DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
+from fedlap.protocol.periods import parse_period
+from fedlap.protocol.privacy import DEFAULT_EPSILON, DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file
 
 UNSUBMITTED_JOB_ID = "unsubmitted"
@@ -58,7 +60,15 @@ def import_job_model(path: Path, write_blob: WriteBlob, inspect_model: InspectMo
 def choose_default_policy(spec: JobSpec) -> PolicyReply:
     """Return the policy that a job is assumed to meet: the default, or for a small cohort the demo's."""
     policy = PrivacyPolicy() if spec.clients_per_round >= DEFAULT_MIN_SUM_SIZE else DEMO_POLICY
-    return PolicyReply(replace(policy, allow_plain_updates=not spec.secure_aggregation), ())
+    policy = replace(policy, allow_plain_updates=not spec.secure_aggregation)
+    if not spec.periods:
+        return PolicyReply(policy, ())
+    length = next(filter(None, (parse_period(name).length for name in spec.periods)), "month")
+    epsilon = max(float(spec.privacy_epsilon or 0), DEFAULT_EPSILON)
+    policy = replace(policy, budget_period=length, max_total_epsilon=epsilon)
+    return PolicyReply(
+        policy, (), costs=FleetCosts(max_cumulative_cost=compute_max_cost(policy.total_epsilon))
+    )
 
 
 def validate_job_file(
