@@ -11,6 +11,7 @@ demo and the simulation; the README and the performance page were written after 
 |---|---|
 | Rounds | [One planner, tuned on a fleet model](planner.md) |
 |  | [Cohorts from a forecast of each client's time](availability.md) |
+|  | [Why the small scenarios missed their goals](scenario-goals.md) |
 |  | [A round as one state machine](round-machine.md) |
 |  | [Check-ins on the aggregators](check-in-tier.md) |
 |  | [The service sets the check-in rate](check-in-rate.md) |

@@ -232,7 +232,7 @@ class Cluster:
         )
         return lambda: (restore_outgoing(), restore_incoming())
 
-    async def wait_for_step(self, step, round_number=None):
+    async def wait_for_step(self, step, round_number=None, timeout_seconds=600.0):
         """Stop the next host that reaches `step`. Return it, and the event that lets it continue."""
         reached, resumed = asyncio.get_running_loop().create_future(), asyncio.Event()
 
@@ -243,7 +243,8 @@ class Cluster:
 
         self.step_handlers.append(stop_host)
         try:
-            return await reached, resumed
+            async with asyncio.timeout(timeout_seconds):
+                return await reached, resumed
         except BaseException:
             resumed.set()
             raise
