@@ -40,3 +40,9 @@ All are from a 32-core machine that other work kept at a load of 50 to 100, so t
 - The deterministic simulation with three competing jobs and random faults: 0 of 60 seeds failed (`python -m tests.deterministic.run --other-jobs`).
 - 16 private jobs of 20 clients and an evaluation on real processes, T = 6 s, 3,000 phones: no violation. The first job's ratio was 1.11 over 14 rounds, and the others' 1.15 to 1.29 over 12.
   An earlier run at a higher load had 1.79 to 2.10.
+
+## Found afterwards
+
+- The download cache held eight times the models of every job in the view, which includes the latest ended ones. An idle aggregator thus kept several times its former limit, and the test of bounded disk use failed.
+  The limit now follows the open jobs together, or the largest ended job if that is more.
+- Two backup tests seemed to show a backup without blobs. The blobs were there: an ended job's references had moved from the record into an index blob.

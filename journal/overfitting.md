@@ -77,3 +77,5 @@ That costs 0.05 to 0.15 nats here, and still beats the first losses. Both losses
 only in rounds that exceed N. A learning rate below the default raises N in proportion, which was not measured; nor was another model.
 
 Version 0's losses would cost a forward pass per example, on weights that a client of a dense job may not hold. Under a guarantee there is now no guard, since it hardly affected the update.
+
+**Concurrent jobs** reset the counts whenever a client changed jobs, even for one evaluation. The file now keeps those of the 16 latest other jobs too, and a continuation copies its origin's.
