@@ -32,6 +32,7 @@ CPU time on one core, best and worst of five, with a sample of a million clients
 | One job's status | 3 to 10 ms | 45 to 307 ms |
 | One funnel | 7 to 11 ms | 52 to 63 ms |
 
+Every `job watch` and dashboard requests the status, so its summary is reused for a second per 1,000 clients: about 0.1% of a core, by calculation.
 An aggregator sends the leader the contacts of sampled clients only: 1,947 of a million.
 
 ## Limits

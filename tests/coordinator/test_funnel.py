@@ -1,5 +1,7 @@
 """The funnel and the status lines of fleets that are too large or too odd for a simulated cluster."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,7 +9,7 @@ from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.cli.display import format_status
 from fedlap.cli.fleet import format_funnel
 from fedlap.coordinator.funnel.census import classify_fleet, classify_known_clients
-from fedlap.coordinator.funnel.summary import create_funnel, summarise_failures
+from fedlap.coordinator.funnel.summary import FailureSummaries, create_funnel, summarise_failures
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
 from fedlap.protocol.operator_messages import JobStatus, RefusalSummary
@@ -126,3 +128,18 @@ def test_a_large_fleet_has_estimates_and_a_rare_failure_is_exact_in_the_first_co
     assert {code: loss.count for code, loss in losses.items()} == pytest.approx(expected_counts, rel=0.15)
     assert all(loss.is_estimate for loss in losses.values())
     assert "~" in format_funnel(funnel) and "7: no model" in format_funnel(funnel)
+
+
+@pytest.mark.parametrize(
+    ("client_count", "expected_counts"), [(10, [10, 11, 11]), (1500, [1500, 1500, 1501])]
+)
+def test_only_a_large_summary_is_reused_and_only_briefly(client_count, expected_counts):
+    fleet, summaries, runner = FleetSample(), FailureSummaries(), Mock(job_id="job")
+    runner.outcomes.classify_clients.return_value = ()
+    check_in, counts = CheckIn("job", has_examples=False), []
+    record_reports(fleet, [ClientReport(str(index), check_in) for index in range(client_count)])
+    for now in (0.0, 0.5, 1.0):
+        (refusal,), _ = summaries.get_summary(fleet, runner, now)
+        counts.append(refusal.client_count)
+        record_reports(fleet, [ClientReport("new", check_in)])
+    assert counts == expected_counts

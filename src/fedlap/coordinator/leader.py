@@ -13,8 +13,8 @@ from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.clock import get_time, wait_for_clock_change
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.failure_timeouts import compute_failure_timeouts
-from fedlap.coordinator.funnel.census import classify_fleet, classify_known_clients
-from fedlap.coordinator.funnel.summary import create_funnel, summarise_failures
+from fedlap.coordinator.funnel.census import classify_fleet
+from fedlap.coordinator.funnel.summary import FailureSummaries, create_funnel
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.key_registration import RegistrationKeeper
@@ -73,6 +73,7 @@ class Leader:
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders, self._is_masked)
         self._progress = ProgressWatch(store)
         self._enrolled_count = 0
+        self._failures = FailureSummaries()
         self.submission_lock = self._registrations.lock
 
     @property
@@ -107,8 +108,7 @@ class Leader:
         if job.phase == "running" and not runner and (failure := self._supervisor.get_failure(job.job_id)):
             reason += f", after this error: {failure.message}"
         fleet = self.pool.get_fleet_sample()
-        entries = classify_known_clients(job.job_id, fleet, runner) if runner else {}
-        refusals, faults = summarise_failures(entries.values(), fleet.present.estimate_count())
+        refusals, faults = self._failures.get_summary(fleet, runner, get_time()) if runner else ((), ())
         if refusals and reason_code in ("waiting_for_clients", "below_min_updates"):
             clients = format_count(sum(item.client_count for item in refusals), "client")
             reason += f"; {clients} cannot take part"

@@ -3,9 +3,12 @@
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
+from weakref import WeakKeyDictionary
 
-from fedlap.coordinator.funnel.census import CensusEntry
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.coordinator.funnel.census import CensusEntry, classify_known_clients
 from fedlap.coordinator.funnel.outcomes import COUNTED
+from fedlap.coordinator.job_runner import JobRunner
 from fedlap.protocol.attributes import RELEASE_ATTRIBUTE
 from fedlap.protocol.funnel import LOSS_REASONS, STAGE_NAMES, Funnel, FunnelLoss, FunnelStage, describe_loss
 from fedlap.protocol.operator_messages import RefusalSummary
@@ -16,6 +19,11 @@ _MIN_FAULT_SHARE = 0.25
 _REFUSAL_CODES = ("revoked", "policy", "no_examples", "budget_spent")
 # Every large round has a few of these faults. They count for one round, so their share is of its clients.
 _ROUND_FAULT_CODES = ("load_stalled", "dropped_out", "no_update")
+# A summary of this many clients takes about a millisecond, and is then reused for a second.
+_CLIENTS_PER_CACHED_SECOND = 1000
+
+FailureSummary = tuple[tuple[RefusalSummary, ...], tuple[str, ...]]
+"""JobStatus.client_refusals and client_faults."""
 
 
 class _Tally:
@@ -79,10 +87,8 @@ def create_funnel(
     )
 
 
-def summarise_failures(
-    entries: Collection[CensusEntry], present_count: int
-) -> tuple[tuple[RefusalSummary, ...], tuple[str, ...]]:
-    """Return JobStatus.client_refusals and client_faults. `entries` are those of classify_known_clients."""
+def summarise_failures(entries: Collection[CensusEntry], present_count: int) -> FailureSummary:
+    """`entries` are those of classify_known_clients."""
     refusals, faults, tallies = [], [], _tally_entries(entries, "")
     counts = {code: tally.detail_counts.total() for code, tally in tallies.items()}
     round_count = sum(counts.get(code, 0) for code in (COUNTED, "training", "withdrawn", *_ROUND_FAULT_CODES))
@@ -96,3 +102,18 @@ def summarise_failures(
                 details.append(("other causes", other_count))
             refusals += [RefusalSummary(code, count, text, tally.is_estimate) for text, count in details]
     return tuple(sorted(refusals, key=lambda item: -item.client_count)), tuple(faults)
+
+
+class FailureSummaries:
+    """Bounds the leader's time for a job's summary, however often its status is requested."""
+
+    def __init__(self) -> None:
+        self._summaries = WeakKeyDictionary[JobRunner, tuple[FailureSummary, float]]()
+
+    def get_summary(self, fleet: FleetSample, runner: JobRunner, now: float) -> FailureSummary:
+        summary, expiry_time = self._summaries.get(runner, (((), ()), now))
+        if now >= expiry_time:
+            entries = classify_known_clients(runner.job_id, fleet, runner).values()
+            summary = summarise_failures(entries, fleet.present.estimate_count())
+            self._summaries[runner] = summary, now + len(entries) // _CLIENTS_PER_CACHED_SECOND
+        return summary
