@@ -11,10 +11,7 @@ import collections
 import os
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
-
-import numpy as np
 
 from fedlap.simulation.history import UploadAnswered
 from fedlap.simulation.history_files import History
@@ -35,15 +32,9 @@ command = [
     "--output-dir",
     arguments.output_dir,
 ]
-thread_time_directory = tempfile.TemporaryDirectory()
 subprocess.run(
     [*command, f"--set=cluster.aggregators={len(arguments.variants)}", *options],
-    env=os.environ
-    | {
-        "PYTHONPATH": python_path,
-        "AGGREGATOR_VARIANTS": " ".join(arguments.variants),
-        "THREAD_TIME_DIRECTORY": thread_time_directory.name,
-    },
+    env=os.environ | {"PYTHONPATH": python_path, "AGGREGATOR_VARIANTS": " ".join(arguments.variants)},
     check=True,
 )
 history = History(arguments.output_dir / "results")
@@ -57,8 +48,4 @@ for number, variant in enumerate(arguments.variants, start=1):
         if sample.name == node_id and sample.time >= uploads[0].start_time - 2
     ]
     milliseconds = 1000 * (samples[-1] - samples[0]) / update_counts[node_id]
-    times, thread_seconds = np.loadtxt(Path(thread_time_directory.name, node_id), unpack=True)
-    thread_ms = 1000 * np.ptp(thread_seconds[times >= uploads[0].start_time - 2]) / update_counts[node_id]
-    print(
-        f"{variant}: {milliseconds:.1f} ms each, {thread_ms:.1f} in threads, {update_counts[node_id]} updates"
-    )
+    print(f"{variant}: {milliseconds:.1f} ms per update, {update_counts[node_id]} updates")

@@ -16,7 +16,6 @@ import socket
 import ssl
 import sys
 import threading
-import time
 import types
 
 import numpy as np
@@ -112,17 +111,6 @@ def repeat_in_interpreter(function_address, stream_address, buffer, min_size_byt
     return np.array((size_bytes, call_count, result))
 
 
-def record_thread_seconds(path):
-    """Keep the CPU time of all threads but the event loop in `path`, for data_path.py."""
-    while True:
-        time.sleep(0.5)
-        other_seconds = time.process_time() - time.clock_gettime(
-            time.pthread_getcpuclockid(threading.main_thread().ident)
-        )
-        with open(path, "a") as file:
-            print(time.time(), other_seconds, file=file)
-
-
 def reuse_files():
     """Keep a round's files for the next one, and overwrite them with zeros instead of deleting them."""
     create_file, free_files, zeros = spool.Spool.create_file, collections.defaultdict(list), bytes(2**20)
@@ -202,5 +190,3 @@ VARIANTS = {
 if node := re.search(r"nodes/aggregator-(\d+)", " ".join(sys.orig_argv)):
     for name in os.environ["AGGREGATOR_VARIANTS"].split()[int(node[1]) - 1].split(","):
         VARIANTS[name]()
-    thread_path = os.path.join(os.environ["THREAD_TIME_DIRECTORY"], f"aggregator-{node[1]}")
-    threading.Thread(target=record_thread_seconds, args=[thread_path], daemon=True).start()
