@@ -66,13 +66,13 @@ class RoundSummarised(TimedRecord, frozen=True):
 
 
 class JobSubmitted(TimedRecord, frozen=True):
-    """The submission of an entry of other_jobs began."""
+    """The submission of a job began."""
 
     job_id: str
 
 
 class LeaderObserved(TimedRecord, frozen=True):
-    """A coordinator reported that it leads `epoch`."""
+    """A coordinator began to lead `epoch`."""
 
     node_id: str
     epoch: int

@@ -21,7 +21,7 @@ from fedlap.protocol.operator_messages import (
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.history import EvaluationPublished
 from fedlap.simulation.history_files import HistoryWriter
-from fedlap.simulation.results import JobSubmitted, LeaderObserved, RoundSummarised
+from fedlap.simulation.results import JobSubmitted, RoundSummarised
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import RunPlan, ServerPlan, ServerRole
@@ -44,11 +44,15 @@ class JobMonitor:
         """Wait for a leader of `role` that sees `aggregator_count` live aggregators. Return its id."""
 
         async def poll_node(url: str) -> str:
-            async with contextlib.aclosing(self._follow_leadership(role, url, 0.1)) as statuses:
-                while True:
-                    status = await anext(statuses)
-                    if sum(aggregator.is_live for aggregator in status.aggregators) >= aggregator_count:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    status = await self._operators[role].http.request_json(
+                        "GET", url + NODE_STATUS_PATH, reply_type=CoordinatorStatus, timeout_seconds=3.0
+                    )
+                    live_count = sum(aggregator.is_live for aggregator in status.aggregators)
+                    if status.replica.role == "leader" and live_count >= aggregator_count:
                         return status.replica.node_id
+                await asyncio.sleep(0.1)
 
         try:
             async with asyncio.timeout(self._start_timeout_seconds):
@@ -72,30 +76,6 @@ class JobMonitor:
             return None
         values = {sample.name: sample.value for family in families for sample in family.samples}
         return values["process_start_time_seconds"] if values["fedlap_ready"] else None
-
-    async def record_leaders(self, writer: HistoryWriter) -> None:
-        """Record each epoch that a coordinator leads, until cancelled."""
-
-        async def poll_node(url: str) -> None:
-            epoch = None
-            async for status in self._follow_leadership("coordinator", url, _POLL_SECONDS / 2):
-                if epoch != (epoch := status.replica.promised_epoch):
-                    writer.write_record(LeaderObserved(time.time(), status.replica.node_id, epoch))
-
-        await run_until_first_exit(*map(poll_node, self._plan.list_urls("coordinator")))
-
-    async def _follow_leadership(
-        self, role: ServerRole, url: str, poll_seconds: float
-    ) -> AsyncGenerator[CoordinatorStatus]:
-        """Yield the status of the node at `url` whenever it leads."""
-        while True:
-            with contextlib.suppress(UnavailableError):
-                status = await self._operators[role].http.request_json(
-                    "GET", url + NODE_STATUS_PATH, reply_type=CoordinatorStatus, timeout_seconds=3.0
-                )
-                if status.replica.role == "leader":
-                    yield status
-            await asyncio.sleep(poll_seconds)
 
     async def wait_for_cluster(self) -> None:
         await self.find_leader("coordinator", self._plan.scenario.cluster.aggregators)

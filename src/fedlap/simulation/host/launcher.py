@@ -20,8 +20,9 @@ import msgspec
 
 from fedlap import failpoints
 from fedlap.operations.roles import run_node
+from fedlap.replication.leadership import Leadership
 from fedlap.simulation.history_files import HistoryWriter
-from fedlap.simulation.results import FaultObserved
+from fedlap.simulation.results import FaultObserved, LeaderObserved
 from fedlap.simulation.scenario import JOB_ID
 
 
@@ -105,10 +106,25 @@ def _install_faults(triggers: frozenset[Trigger], writer: HistoryWriter) -> None
     failpoints.install_handler(handle_step)
 
 
+def _record_terms(writer: HistoryWriter, node_id: str) -> None:
+    """Polls from outside would miss a short term, and add a quarter to the servers' idle requests."""
+    from fedlap.coordinator.server import Coordinator
+
+    lead = Coordinator._lead
+
+    async def record_term(coordinator: Coordinator, leadership: Leadership) -> None:
+        writer.flush_records(LeaderObserved(time.time(), node_id, leadership.epoch))
+        await lead(coordinator, leadership)
+
+    Coordinator._lead = record_term  # type: ignore[method-assign,assignment]
+
+
 def main() -> None:
     options = msgspec.json.decode(sys.argv[1], type=LauncherOptions)
     writer = HistoryWriter(Path(options.history_directory), "server")
     _install_faults(options.triggers, writer)
+    if options.role == "coordinator":
+        _record_terms(writer, Path(options.node_directory).name)
     if options.role == "key_holder":
         from fedlap.key_holder.server import ENDPOINTS
         from fedlap.simulation.host.release_recorder import create_recording_endpoints

@@ -42,6 +42,7 @@ from fedlap.simulation.results import (
     HOST_FILE_PREFIX,
     HostFinished,
     HostReady,
+    JobSubmitted,
     SiteTrafficSampled,
 )
 from fedlap.simulation.run_directory import RunDirectory
@@ -160,8 +161,8 @@ class HostRunner:
             await asyncio.sleep(self._options.submit_delay_seconds)
             _print_progress(Progress("submitting the job"))
             await monitor.wait_for_cluster()
+            self._writer.write_record(JobSubmitted(time.time(), JOB_ID))
             await monitor.submit_job(self._run, JOB_ID)
-            tasks.create_task(monitor.record_leaders(self._writer))
         await self._follow_job(monitor, injector, tasks)
         _print_progress(Progress("waiting for the clients to verify the last version"))
         if fleet.phone_count:

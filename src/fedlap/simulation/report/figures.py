@@ -32,6 +32,7 @@ from fedlap.simulation.results import (
     ClientStartsSampled,
     HostFinished,
     HostReady,
+    JobSubmitted,
     LeaderObserved,
     SiteTrafficSampled,
     UsageSampled,
@@ -210,7 +211,7 @@ def create_report(
         start_delay_seconds=_compute_percentiles([sample.max_delay_seconds for sample in starts]),
         faults_injected=len(fired_faults),
         max_fault_delay_periods=max(delays, default=None),
-        leader_changes=max(len({record.epoch for record in history.get_records(LeaderObserved)}) - 1, 0),
+        leader_changes=_count_leader_changes(history),
         violations=violations,
         missing_evidence=missing_evidence,
         lost_hosts=[plan.host_addresses[index] for index in list_lost_hosts(plan, history)],
@@ -267,6 +268,14 @@ def list_round_periods(history: History) -> list[RoundPeriod]:
 
 def _compute_percentiles(values: Sequence[float]) -> Percentiles:
     return Percentiles(*map(float, np.percentile(values, [50, 99, 100]))) if values else Percentiles()
+
+
+def _count_leader_changes(history: History) -> int:
+    """Return the number of terms after the one in which the job was submitted."""
+    submit_time = min((record.time for record in history.get_records(JobSubmitted)), default=0.0)
+    terms = history.get_records(LeaderObserved)
+    first_epochs = {record.epoch for record in terms if record.time <= submit_time}
+    return max(len({record.epoch for record in terms}) - max(len(first_epochs), 1), 0)
 
 
 def _measure_site_traffic(history: History, start_time: float, end_time: float) -> float:
