@@ -13,6 +13,7 @@ from fedlap.coordinator.aggregators.address_notices import send_address_notices
 from fedlap.coordinator.aggregators.announcer import Announcer
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.clock import get_time
+from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.job_supervisor import JobSupervisor
 from fedlap.coordinator.links.verdict import is_aggregator_lost
 from fedlap.coordinator.state.service_state import ServiceState
@@ -24,6 +25,8 @@ from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
 
 _IDLE_INTERVAL_SECONDS = 0.25
+# Besides those for a change. Each costs both ends about a millisecond of CPU time.
+_MAX_EXCHANGES_PER_ROUND = 240
 # The interval while clients await a decision.
 _DECISION_INTERVAL_SECONDS = 0.02
 # A busy aggregator may be silent for this long even if rounds are short.
@@ -46,6 +49,11 @@ class _Session:
     """
     has_failed: bool = False
     idle_count: int = 0
+
+
+def _compute_interval(runner: JobRunner) -> float:
+    period_seconds = runner.scheduler.invitations.period_seconds or 0.0
+    return max(runner.poll_seconds, period_seconds / _MAX_EXCHANGES_PER_ROUND)
 
 
 class AggregatorChannels:
@@ -208,7 +216,7 @@ class AggregatorChannels:
             return 0.0
         if runners and any(not report.is_invited for report in reports):
             return _DECISION_INTERVAL_SECONDS
-        return min((runner.poll_seconds for runner in runners), default=_IDLE_INTERVAL_SECONDS)
+        return min((*map(_compute_interval, runners), _IDLE_INTERVAL_SECONDS))
 
     def _record_reports(self, reply: ExchangeReply) -> dict[str, tuple[str, ...]]:
         """Return ExchangeRequest.invited_ids."""
