@@ -19,7 +19,7 @@ from fedlap.protocol.node_messages import (
     ExchangeReply,
     ExchangeRequest,
 )
-from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.server import create_compressed_response, create_response, get_identity, read_message
 
 _MAX_REQUEST_SIZE_BYTES = 64 * 2**20
 
@@ -88,7 +88,8 @@ class ExchangeService:
                 key_holder_problem=self._key_holders.problem,
                 unix_seconds=time.time(),
             )
-            return create_response(
+            return create_compressed_response(
+                request,
                 ExchangeReply(
                     status,
                     job_reports,
@@ -97,5 +98,5 @@ class ExchangeService:
                     fleet_snapshot=snapshot,
                     unadopted_job_ids=self._check_ins.invitations.unadopted_job_ids,
                     contacts=self._check_ins.pop_contacts(),
-                )
+                ),
             )

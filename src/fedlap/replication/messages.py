@@ -153,7 +153,7 @@ class Envelope(Message, frozen=True):
     record_delta: RecordDelta | None = None
     """Stands for the record of an Accept."""
     blobs: tuple[bytes, ...] = ()
-    """The small ones of its `added_blobs`."""
+    """The small ones of its `added_blobs`, each in the zlib format."""
     blob_sizes: dict[Digest, Count] = msgspec.field(default_factory=dict)
     """Of the others, in bytes."""
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import zlib
 from collections import deque
 from collections.abc import Iterable
 
@@ -74,6 +75,15 @@ async def query_replicas(config: NodeConfig) -> dict[str, ReplicaState]:
     return states
 
 
+def _compress_blob(blob: bytes) -> bytes:
+    """JSON shrinks to a third. Other blobs are sums and patches, on which compression only takes time."""
+    return zlib.compress(blob, level=int(blob.startswith((b"{", b"["))))
+
+
+def _store_blob(store: BlobStore, compressed_blob: bytes) -> None:
+    store.write_blob(zlib.decompress(compressed_blob))
+
+
 class HttpNetwork:
     def __init__(self, node: NodeContext, blobs: BlobStore) -> None:
         self.urls = {peer.node_id: peer.url for peer in node.config.coordinators}
@@ -108,7 +118,7 @@ class HttpNetwork:
             # The replica downloads what is missing, and reports the disk's error then.
             with contextlib.suppress(OSError):
                 store = self.partial_blobs.store
-                await run_all(*(asyncio.to_thread(store.write_blob, blob) for blob in envelope.blobs))
+                await run_all(*(asyncio.to_thread(_store_blob, store, blob) for blob in envelope.blobs))
         return request
 
     async def _send_envelope(self, peer_id: str, envelope: Envelope) -> ReplicaState:
@@ -155,7 +165,7 @@ class HttpNetwork:
                 if sum(map(len, blobs)) + sizes[digest] <= MAX_ATTACHED_BYTES:
                     blobs.append(store.read_blob(digest))
                     del sizes[digest]
-        return replace(envelope, blobs=tuple(blobs), blob_sizes=sizes)
+        return replace(envelope, blobs=tuple(map(_compress_blob, blobs)), blob_sizes=sizes)
 
     async def download_blob(self, peer_id: str, digest: str) -> None:
         """A distant leader sends a large blob only to the first replica of a site, if that one works."""

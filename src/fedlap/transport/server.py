@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import gzip
 import logging
 from collections.abc import AsyncIterator, Iterable
 
@@ -35,6 +36,7 @@ DEFAULT_MESSAGE_SIZE_BYTES = 2**20
 # After an early reply, the rest of the body is discarded for this long so that no reset overtakes the reply.
 _LINGER_SECONDS = 2.0
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
+_MIN_COMPRESSED_BYTES = 1024
 
 
 @contextlib.asynccontextmanager
@@ -99,6 +101,14 @@ def create_response(message: object = None) -> web.Response:
     if message is None:
         return web.Response()
     return web.Response(body=encode_message(message), content_type="application/json")
+
+
+def create_compressed_response(request: web.Request, message: object) -> web.Response:
+    """Its length depends on the content, so `message` must hold no secret that recurs beside chosen text."""
+    body, headers = encode_message(message), {}
+    if len(body) >= _MIN_COMPRESSED_BYTES and "gzip" in request.headers.get("Accept-Encoding", ""):
+        body, headers = gzip.compress(body, compresslevel=1, mtime=0), {"Content-Encoding": "gzip"}
+    return web.Response(body=body, content_type="application/json", headers=headers)
 
 
 def _is_server_failure(record: logging.LogRecord) -> bool:

@@ -35,7 +35,7 @@ from fedlap.protocol.errors import (
 )
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.server import create_compressed_response, create_response, get_identity, read_message
 
 MIN_UNPADDED_UPDATES = 16
 """A pad more than doubles the bytes of a plain sum, so larger parts go without."""
@@ -99,8 +99,8 @@ class SealService:
         self._metrics.seals.inc()
         contributions = tuple(open_round.contributions[client_id] for client_id in candidates)
         merged_ids = candidates & open_round.merged_ids
-        return create_response(
-            api.FreezeReply(state.incarnation, contributions, open_round.credential_tags, merged_ids)
+        return create_compressed_response(
+            request, api.FreezeReply(state.incarnation, contributions, open_round.credential_tags, merged_ids)
         )
 
     async def _handle_select(self, request: web.Request) -> web.Response:
