@@ -1,4 +1,4 @@
-"""The cost of a commit and of a takeover against the length of the history.
+"""The cost of a commit, a takeover and an unchanged backup against the length of the history.
 
     python -m benchmarks.history --jobs 10 --rounds 10000 --revocations 100000
 
@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import os
+import shutil
 import statistics
 import tempfile
 import time
@@ -23,6 +24,7 @@ from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import create_record
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job, record_version
 from fedlap.coordinator.state.store import StateStore
+from fedlap.operations.backups.backup import create_backup
 from fedlap.operations.cluster.changes import create_cluster
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.encoding import compute_digest, encode_message
@@ -133,6 +135,17 @@ async def take_over(replicas: list[tuple[ReplicationService, LocalBlobs]]) -> tu
     return store, blobs
 
 
+def measure_backup(node_directory: Path) -> float:
+    """The first backup starts from hard links, because a copy syncs each file."""
+    directory = node_directory.with_name("backup")
+    shutil.copytree(node_directory / "data" / "blobs", directory / "blobs", copy_function=os.link)
+    shutil.copy(node_directory / "data" / state_files.RECORD_FILE_NAME, directory)
+    create_backup(node_directory, directory)
+    start_time = time.perf_counter()
+    create_backup(node_directory, directory)
+    return time.perf_counter() - start_time
+
+
 async def measure_cluster(directories: list[Path]) -> dict[str, float]:
     async with contextlib.AsyncExitStack() as stack:
         start_time = time.perf_counter()
@@ -173,6 +186,7 @@ async def measure_cluster(directories: list[Path]) -> dict[str, float]:
             "takeover_ms": 1e3 * statistics.median(takeover_seconds),
             "idle_cpu_percent_per_replica": 10 * (time.process_time() - start_cpu) / len(replicas),
             "start_seconds": start_seconds,
+            "unchanged_backup_seconds": await asyncio.to_thread(measure_backup, directories[0]),
         }
 
 
