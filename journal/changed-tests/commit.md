@@ -9,3 +9,4 @@
 | `aggregator/test_sum_privacy.py::test_a_site_s_sum_refuses_a_repeated_part_and_names_it` | The copy has a name that sorts last | The tree no longer rotates with the round, and the test needs the real aggregator as the root of its site |
 | `key_holder/test_mask_threads.py` | It waits for twice as many calls of the background threads | Each of the two takes half of the masks through all segments. The limits on the threads are unchanged |
 | `audit/test_privacy_checks.py`, the test of missing masks | It plants its zeros in `KeystreamReader` | The key holders read masks with it |
+| `codec/test_stripes.py`, `audit/test_privacy_checks.py::test_wrong_divisor` | They use `locate_runs` and `compute_mean` | A mean is gathered by range in block order, no longer scattered by stripe. The expected values are the same |

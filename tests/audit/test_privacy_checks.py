@@ -136,7 +136,7 @@ async def test_wrong_divisor(tmp_path, monkeypatch):
     monkeypatch.setattr(
         masked.MaskedScheme,
         "unmask_round",
-        lambda *call: (r := unmask_round(*call))._replace(mean=r.mean * 0.999),
+        lambda *call: (r := unmask_round(*call))._replace(compute_mean=lambda *x: r.compute_mean(*x) * 0.999),
     )
     assert "version 1 is not the sum of its contributors" in list_details(await run_job(tmp_path), "P2")[0]
 

@@ -31,12 +31,9 @@ def test_both_orders_follow_the_definition(parameter_count, stripe_count):
         assert np.array_equal(output, (values * (stripes < stripe_count))[start:stop])
     words = trained.arrange_for_upload(values[indices], stripe_count)
     assert np.array_equal(words[words > 0], values[np.argsort(stripes, kind="stable")][: indices.size])
-    restored = np.zeros(words.size, int)
-    for stripe in range(stripe_count):
-        trained.place_stripe(
-            stripe, words[trained.count_words(stripe) : trained.count_words(stripe + 1)], restored
-        )
-    assert np.array_equal(restored[: trained.count], values[indices])
+    runs, run_stripes = trained.locate_runs(0, trained.count)
+    assert np.array_equal(words.reshape(-1, 64)[runs].reshape(-1)[: trained.count], values[indices])
+    assert np.array_equal(run_stripes, stripes[indices[::64]])
 
 
 @pytest.mark.parametrize("column_count", [576, 3072, 4096, 8192])

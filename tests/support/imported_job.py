@@ -49,6 +49,7 @@ class ImportedJob:
         with RevisionWriter(self.store, self.chain) as writer:
             built = writer.build_range(source, mean)
             writer.append_range(built)
+            writer.hash_range(built)
             change = Change(
                 block=block,
                 patch=writer.patch.finish(),

@@ -20,9 +20,10 @@ RUN_PARAMETERS = 64
 _RUN_MULTIPLIER = 159
 
 _ScalarT = TypeVar("_ScalarT", bound=np.generic)
+_RunT = TypeVar("_RunT", int, Integers)
 
 
-def _compute_stripe(run: int) -> int:
+def _compute_stripe(run: _RunT) -> _RunT:
     return (_RUN_MULTIPLIER * run + run // STRIPE_COUNT) % STRIPE_COUNT
 
 
@@ -96,10 +97,11 @@ class TrainedValues:
         positions = self._positions[: self.count_words(stripe_count) // RUN_PARAMETERS]
         return trained.reshape(-1, RUN_PARAMETERS).take(positions, axis=0).reshape(-1)
 
-    def place_stripe(self, stripe: int, words: NDArray[_ScalarT], trained: NDArray[_ScalarT]) -> None:
-        """Write one stripe's `words` into `trained`, which has block order and includes the padding."""
-        start, stop = (self.count_words(count) // RUN_PARAMETERS for count in (stripe, stripe + 1))
-        trained.reshape(-1, RUN_PARAMETERS)[self._positions[start:stop]] = words.reshape(-1, RUN_PARAMETERS)
+    def locate_runs(self, start: int, stop: int) -> tuple[Integers, Integers]:
+        """Return the index in upload order, and the stripe, of each run of the positions [start, stop)."""
+        runs = self._runs[start // RUN_PARAMETERS : -(-stop // RUN_PARAMETERS)]
+        stripes = _compute_stripe(runs)
+        return np.take(self._word_counts, stripes) // RUN_PARAMETERS + runs // STRIPE_COUNT, stripes
 
     def _list_upload_runs(self) -> Integers:
         groups = np.arange(-(-self._run_count // STRIPE_COUNT))

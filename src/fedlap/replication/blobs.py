@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable
 from typing import BinaryIO
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
@@ -61,6 +61,14 @@ class ReplicaBlobs:
     async def write_chunks(self, chunks: Iterable[bytes], pin_seconds: float) -> str:
         """A thread consumes `chunks`."""
         return self.pin_blob(await self._run_write(lambda: self.store.write_chunks(chunks)), pin_seconds)
+
+    async def write_stream(self, chunks: AsyncIterable[memoryview]) -> str:
+        """Hash and write each of `chunks` as it arrives. An OSError of theirs counts as the disk's."""
+        async with self._report_disk_errors("write to"):
+            with self.store.open_writer() as writer:
+                async for chunk in chunks:
+                    await asyncio.to_thread(writer.write, chunk)
+                return await self.finish_blob(writer)
 
     async def finish_blob(self, writer: BlobWriter) -> str:
         return self.pin_blob(await self._run_write(writer.finish), COMMIT_PIN_SECONDS)

@@ -1,7 +1,7 @@
 """The masked scheme: clipped integer updates under one-time masks, of which only sums are ever unmasked."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.aggregation.schemes.update_hash import UpdateHash
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.ring import add_words, centre_words, get_word_dtype
-from fedlap.codec.stripes import get_block_values
+from fedlap.codec.stripes import RUN_PARAMETERS, get_block_values
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError
@@ -32,9 +32,14 @@ _CLAMPED_NOISE_DEVIATIONS = 3
 
 
 class UnmaskedRound(NamedTuple):
-    mean: Floats
-    """Of the trained values, in block order."""
+    compute_mean: Callable[[int, int], Floats]
+    """Of the trained values [start, stop) in block order. `start` begins a run. Calls may overlap."""
+    value_count: int
     statistics: RoundStatistics
+
+    @property
+    def mean(self) -> Floats:
+        return self.compute_mean(0, self.value_count)
 
 
 def count_released_stripes(contributions: Collection[Contribution], min_sum_size: int) -> int:
@@ -165,25 +170,33 @@ class MaskedScheme:
         """
         job, masking = self._job, self._masking
         trained = get_block_values(job, job.get_block(round_number))
-        released_count = self.count_released_sums(round_number, contributions)
-
-        def unmask_range(start: int, stop: int) -> Sums:
-            masked = sums[start:stop] if stop <= released_count else 0
-            return centre_words(masked - mask_sums[start:stop], masking.ring_bits)
-
-        if unmask_range(0, layout.CHECK_WORD_COUNT).any():
+        first = layout.FIRST_VALUE_SUM
+        leading_sums = centre_words(sums[:first] - mask_sums[:first], masking.ring_bits)
+        if leading_sums[: layout.CHECK_WORD_COUNT].any():
             raise IntegrityError("the aggregators and the key holders have summed different updates")
-        word_sums = unmask_range(0, layout.FIRST_VALUE_SUM).astype(np.int64)[STATISTICS_SUMS]
+        word_sums = leading_sums.astype(np.int64)[STATISTICS_SUMS]
         # The key holders serve zeros for a set that they withhold.
         word_sums[~mask_sums[STATISTICS_SUMS].any(axis=1)] = 0
         stripe_counts = np.array([contribution.stripe_count for contribution in contributions])
-        mean = np.empty(trained.count_words(trained.stripe_count), np.float32)
-        for stripe in range(trained.stripe_count):
-            start, stop = (layout.FIRST_VALUE_SUM + trained.count_words(stripe + end) for end in (0, 1))
-            update_count = int((stripe_counts > stripe).sum())
-            limit = np.float32(compute_sum_limit(masking, trained.parameter_count, update_count))
-            divisor = job.sum_divisor if masking.guarantee else max(update_count, 1)
-            levels = unmask_range(start, stop).astype(np.float32).clip(-limit, limit)
-            trained.place_stripe(stripe, levels * np.float32(masking.scale / divisor), mean)
+        update_counts = (stripe_counts > np.arange(trained.stripe_count)[:, None]).sum(axis=1)
+        limits = np.array(
+            [compute_sum_limit(masking, trained.parameter_count, count) for count in update_counts.tolist()],
+            np.float32,
+        )
+        divisors = np.full(limits.size, job.sum_divisor) if masking.guarantee else update_counts.clip(1)
+        factors = (masking.scale / divisors).astype(np.float32)
+        released_stripe_count = count_released_stripes(contributions, masking.min_sum_size)
+        value_sums, value_masks = (item[first:].reshape(-1, RUN_PARAMETERS) for item in (sums, mask_sums))
+
+        def compute_mean(start: int, stop: int) -> Floats:
+            runs, stripes = trained.locate_runs(start, stop)
+            words = value_sums.take(runs, axis=0)
+            words[stripes >= released_stripe_count] = 0
+            words -= value_masks.take(runs, axis=0)
+            levels, limit = centre_words(words, masking.ring_bits).astype(np.float32), limits[stripes, None]
+            levels.clip(-limit, limit, out=levels)
+            levels *= factors[stripes, None]
+            return levels.reshape(-1)[: stop - start]
+
         statistics = decode_statistics(job, round_number, word_sums, len(contributions))
-        return UnmaskedRound(mean[: trained.count], statistics)
+        return UnmaskedRound(compute_mean, trained.count, statistics)

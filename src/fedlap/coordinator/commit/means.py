@@ -2,7 +2,7 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 
@@ -19,6 +19,7 @@ from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
 from fedlap.protocol.statistics import RoundStatistics
+from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_all
 
@@ -66,28 +67,44 @@ class PlainMean(RoundMean):
         return decode_statistics(self._job, self._round_number, sums, len(self.contributions))
 
 
-async def collect_masked_sums(attempt: SealAttempt, sums: Sums) -> None:
-    """Fill `sums` from the whole selection, so that the release depends on no aggregator."""
-    starts = iter(range(0, sums.size, MAX_RANGE_SUM_COUNT))
+async def collect_masked_sums(attempt: SealAttempt, sums: Sums, blobs: ReplicaBlobs) -> str:
+    """Fill `sums` from the whole selection, so that the release depends on no aggregator.
+
+    Return the digest of their local blob, which is written while later ranges arrive.
+    """
+    filled = {start: asyncio.Event() for start in range(0, sums.size, MAX_RANGE_SUM_COUNT)}
+    starts = iter(filled)
 
     async def reduce_ranges() -> None:
         for start in starts:
             await attempt.reduce_range(start, sums[start : start + MAX_RANGE_SUM_COUNT])
             await reach_step("seal.range_reduced")
+            filled[start].set()
 
-    await run_all(*(reduce_ranges() for _ in range(_RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count)))
+    async def iterate_chunks() -> AsyncIterator[memoryview]:
+        for start, event in filled.items():
+            await event.wait()
+            yield sums[start : start + MAX_RANGE_SUM_COUNT].data.cast("B")
+
+    async def reduce_all_ranges() -> None:
+        task_count = _RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count
+        await run_all(attempt.send_selection(), *(reduce_ranges() for _ in range(task_count)))
+        await reach_step("release.sums_collected")
+
+    digest: str = (await run_all(blobs.write_stream(iterate_chunks()), reduce_all_ranges()))[0]
+    return digest
 
 
 class MaskedMean(RoundMean):
     def __init__(self, contributions: Sequence[Contribution], unmasked: UnmaskedRound) -> None:
         self.contributions = tuple(contributions)
-        self._mean, self._statistics = unmasked
+        self._unmasked = unmasked
 
     async def compute_range(self, start: int, stop: int) -> Floats:
-        return self._mean[start:stop]
+        return await asyncio.to_thread(self._unmasked.compute_mean, start, stop)
 
     async def collect_statistics(self) -> RoundStatistics:
-        return self._statistics
+        return self._unmasked.statistics
 
 
 async def unmask_sums(
@@ -108,7 +125,7 @@ async def unmask_sums(
             words = await key_holders.fetch_mask_sum(request, timeout_seconds)
             if len(words) != part.nbytes:
                 raise IntegrityError(f"the key holders returned {len(words)} bytes for {part.size} sums")
-            part[:] = np.frombuffer(words, part.dtype)
+            await asyncio.to_thread(np.copyto, part, np.frombuffer(words, part.dtype))
             await reach_step("release.range_unmasked")
 
     await run_all(*(fetch_ranges() for _ in range(_LOCAL_RANGES_IN_FLIGHT)))

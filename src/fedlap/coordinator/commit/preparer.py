@@ -2,7 +2,6 @@
 
 import asyncio
 import zlib
-from collections import deque
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass
 
@@ -118,24 +117,36 @@ class VersionPreparer:
         )
 
     async def _write_ranges(self, source: SourceReader, mean: RoundMean, writer: RevisionWriter) -> None:
-        """Compute, encode and write the ranges as a pipeline, with a bounded number in memory."""
-        tasks: deque[asyncio.Task[BuiltRange]] = deque()
-
-        async def append_ranges(kept_count: int) -> None:
-            while len(tasks) > kept_count:
-                await asyncio.to_thread(writer.append_range, await tasks.popleft())
+        """Read, compute, write and hash the ranges as a pipeline, with a bounded number in memory."""
+        parameter_count = self._trained.parameter_count
+        starts = range(0, parameter_count, MAX_RANGE_SUM_COUNT)
+        tasks: set[asyncio.Task[BuiltRange]] = set()
+        queue: asyncio.Queue[asyncio.Task[BuiltRange]] = asyncio.Queue()
+        slots = asyncio.Semaphore(mean.window_size + 1)
 
         async def build_range(part: SourceRange) -> BuiltRange:
             range_mean = await mean.compute_range(*map(self._trained.count_before, (part.start, part.stop)))
             return await asyncio.to_thread(writer.build_range, part, range_mean)
 
-        try:
-            for start in range(0, self._trained.parameter_count, MAX_RANGE_SUM_COUNT):
-                stop = min(start + MAX_RANGE_SUM_COUNT, self._trained.parameter_count)
+        async def read_ranges() -> None:
+            for start in starts:
+                await slots.acquire()
+                stop = min(start + MAX_RANGE_SUM_COUNT, parameter_count)
                 part = await asyncio.to_thread(source.read_range, start, stop)
-                tasks.append(asyncio.create_task(build_range(part)))
-                await append_ranges(mean.window_size - 1)
-            await append_ranges(0)
+                tasks.add(task := asyncio.create_task(build_range(part)))
+                queue.put_nowait(task)
+
+        async def append_ranges() -> None:
+            for _ in starts:
+                built = await (task := await queue.get())
+                tasks.remove(task)
+                await run_all(
+                    asyncio.to_thread(writer.append_range, built), asyncio.to_thread(writer.hash_range, built)
+                )
+                slots.release()
+
+        try:
+            await run_all(read_ranges(), append_ranges())
         finally:
             for task in tasks:
                 task.cancel()

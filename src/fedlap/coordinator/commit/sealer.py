@@ -178,11 +178,9 @@ class Sealer:
         selection, contributors = await self._select_updates(chain, attempt)
         parameter_count = chain.descriptor.count_parameters(chain.latest_version + 1)
         sums = np.empty(scheme.count_sums(parameter_count), scheme.sum_dtype)
-        *_, contributors_digest = await run_all(
-            attempt.send_selection(), collect_masked_sums(attempt, sums), self._blobs.write_blob(contributors)
+        digests = await run_all(
+            self._blobs.write_blob(contributors), collect_masked_sums(attempt, sums, self._blobs)
         )
-        await reach_step("release.sums_collected")
-        digests = contributors_digest, await self._blobs.write_blob(sums.data.cast("B"))
         await self._store.prefetch_round_blobs(digests)
         await self._record_seal(chain, SealedRound(*digests))
         await reach_step("release.sums_durable")

@@ -105,4 +105,7 @@ class RevisionWriter:
         self.patch.write(built.patch)
         if self.snapshot:
             self.snapshot.write(built.snapshot)
+
+    def hash_range(self, built: BuiltRange) -> None:
+        """Add the next range to `block_digest`. This call may overlap `append_range`."""
         self._block_hash.update(built.bits.data)
