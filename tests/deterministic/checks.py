@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gzip
 import itertools
 import json
 import zlib
@@ -302,7 +303,8 @@ class Checker:
 
     def _observe_reply(self, path, message, response):
         if path == FREEZE_PATH:
-            for update in json.loads(response.body)["contributions"]:
+            body = gzip.decompress(response.body) if "Content-Encoding" in response.headers else response.body
+            for update in json.loads(body)["contributions"]:
                 self.offered_updates[message.round][update["client_id"]] = update
         elif path == EXCHANGE_PATH:
             self._check_invitations(message)
