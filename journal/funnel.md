@@ -35,6 +35,9 @@ CPU time on one core, best and worst of five, with a sample of a million clients
 Every `job watch` and dashboard requests the status, so its summary is reused for a second per 1,000 clients: about 0.1% of a core, by calculation.
 An aggregator sends the leader the contacts of sampled clients only: 1,947 of a million.
 
+On real servers with 30,000 emulated phones, 40 a round and 6% dropouts, the funnel kept its counts through a killed leader.
+Dropouts were 12 to 14% of the rounds' clients, because each counts until its invitation ends. The notice needs 25%.
+
 ## Limits
 
 - A reported failure counts until the job hears a success, also while the client is offline.

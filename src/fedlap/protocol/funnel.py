@@ -4,8 +4,6 @@ from typing import Literal, NamedTuple, get_args
 
 import msgspec
 
-from fedlap.protocol.wording import format_count
-
 FUNNEL_PATH = "/operator/v1/funnels/{job_id}"  # GET ?by=ATTRIBUTE -> Funnel
 
 StageName = Literal["enrolled", "online", "eligible", "loaded", "assigned", "counted"]
@@ -51,7 +49,7 @@ LOSS_REASONS = {
 def describe_loss(reason_code: str, client_count: int, is_estimate: bool = False) -> str:
     verb, rest = LOSS_REASONS[reason_code].predicate.split(" ", 1)
     singular_verb = {"have": "has", "are": "is"}.get(verb, verb)
-    subject = format_count(client_count, f"client {singular_verb}", f"clients {verb}")
+    subject = f"1 client {singular_verb}" if client_count == 1 else f"{client_count:,} clients {verb}"
     return f"{'about ' * is_estimate}{subject} {rest}"
 
 
