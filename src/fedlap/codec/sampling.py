@@ -88,21 +88,24 @@ def add_candidate_samples(
     sums: UnsignedWords,
     draws: UnsignedWords,
     words: Bits | UnsignedWords,
+    masks: Bits | UnsignedWords,
     first_value_word: int,
     sample_count: int,
 ) -> None:
-    """Add to row c of `sums` the samples of row c + 1 of `draws`, whose row 0 chooses the sums.
+    """Add to sums[c, :, 0] the samples of `words` for row c + 1 of `draws`, and to sums[c, :, 1] of `masks`.
 
-    The draws after `sample_count` take the last words before `first_value_word`. One call serves all
-    candidates, because each call waits for the interpreter lock.
+    Row 0 chooses the sums. The draws after `sample_count` take the last words before `first_value_word`.
+    One call serves all candidates, because each call waits for the interpreter lock.
     """
     draw_count = draws.shape[1]
-    sampled_words = np.empty(draw_count, np.uint32)
-    for position in range(sample_count, draw_count):
-        sampled_words[position] = words[first_value_word - draw_count + position]
     for candidate in range(sums.shape[0]):
         combined = combine_draws(draws[0], draws[candidate + 1], sample_count)
         indices = locate_samples(combined, 0, sample_count, words.size - first_value_word)
-        for position in range(sample_count):
-            sampled_words[position] = words[first_value_word + indices[position]]
-        add_samples(sums[candidate], combined, sampled_words)
+        for position in range(sample_count, draw_count):
+            indices[position] = position - draw_count
+        candidate_sums = sums[candidate]
+        for position in range(draw_count):
+            draw, index = np.int64(combined[position]), np.uint64(first_value_word + indices[position])
+            sign, sum_index = (draw >> 6 & 2) - 1, np.uint64(draw & 2 * SKIP_BIT - 1)
+            candidate_sums[sum_index, 0] += sign * np.int64(words[index])
+            candidate_sums[sum_index, 1] += sign * np.int64(masks[index])

@@ -39,7 +39,9 @@ def compile_kernels() -> None:
     for words in (np.zeros(2, np.uint16), np.zeros(2, np.uint32)):
         packed = pack_words(words, 12)
         add_words(words, packed, 12)
-        add_candidate_samples(np.zeros((1, 64), np.uint32), np.zeros((2, 1), np.uint32), words, 0, 1)
+        add_candidate_samples(
+            np.zeros((1, 64, 2), np.uint32), np.zeros((2, 1), np.uint32), words, words, 0, 1
+        )
         zero, values = np.float32(0), view_read_only(np.zeros(2), np.float32)
         add_rounded_levels(words, values, np.zeros(2, np.uint16), zero, zero)
     transform_to_normals(np.zeros(3, np.uint64), np.empty(2))

@@ -66,11 +66,10 @@ def compute_candidate_sums(
     words = np.zeros_like(masks)
     add_words(words, packed_words, ring_bits, 1)
     draws = generate_words(draw_seed, 0, (CANDIDATE_COUNT + 1) * DRAW_COUNT, "<u4").reshape(-1, DRAW_COUNT)
-    sums = np.zeros((2, CANDIDATE_COUNT, 2 * BLINDING_WORD_COUNT), np.uint32)
-    for table, source in zip(sums, (words, masks), strict=True):
-        table[:, :BLINDING_WORD_COUNT] = source[:BLINDING_WORD_COUNT]
-        add_candidate_samples(table, draws, source, FIRST_VALUE_WORD, SAMPLE_COUNT)
-    masked_sums, mask_sums = sums[:, :, :BLINDING_WORD_COUNT] & np.uint32(2**ring_bits - 1)
+    sums = np.zeros((CANDIDATE_COUNT, 2 * BLINDING_WORD_COUNT, 2), np.uint32)
+    sums[:, :BLINDING_WORD_COUNT] = np.stack((words[:BLINDING_WORD_COUNT], masks[:BLINDING_WORD_COUNT]), 1)
+    add_candidate_samples(sums, draws, words, masks, FIRST_VALUE_WORD, SAMPLE_COUNT)
+    masked_sums, mask_sums = np.moveaxis(sums[:, :BLINDING_WORD_COUNT], 2, 0) & np.uint32(2**ring_bits - 1)
     return masked_sums, centre_words(masked_sums - mask_sums, ring_bits)
 
 
