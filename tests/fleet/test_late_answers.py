@@ -1,11 +1,14 @@
-"""A "stale" answer that arrives while its client ends."""
+"""Answers to uploads that arrive while their client ends, or after it has left the job."""
 
 import asyncio
+from types import SimpleNamespace
 
+from fedlap.client import events
 from fedlap.client.client import Client
 from fedlap.client.interfaces import PendingUpdate
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.job import JobSpec
+from fedlap.simulation.fleet.recorder import Recorder
 from fedlap.simulation.fleet.session import Session
 from fedlap.simulation.fleet.spec import Behaviour
 from fedlap.simulation.history import BlockResynced
@@ -60,3 +63,13 @@ async def test_background_upload_ends_before_its_client(tmp_path, monkeypatch):
         run.apply_fault("phone-0", "kill")
         await wait_until(lambda: open_counts)
     assert open_counts[0] == 0
+
+
+def test_answer_after_a_move_to_another_job_is_recorded_for_the_job_of_its_update():
+    records = []
+    recorder = Recorder("phone-0", records.append, set())
+    update = PendingUpdate("first", 1, 0, "", SimpleNamespace(digest="0" * 64))
+    recorder.record_event(events.JobOpened("second", 0, 0))
+    recorder.record_event(events.UploadStarted(update, "aggregator-1", 0))
+    recorder.record_event(events.UploadEnded(update, "aggregator-1", 0, UploadReply("counted", "")))
+    assert (records[-1].status, records[-1].job_id) == ("counted", "first")

@@ -134,7 +134,9 @@ class Recorder:
         status = event.reply.status if event.reply else "failed"
         if status == "received":
             self._delivered_digests.add(update.payload.digest)
-        self.write_record(
+        # A late delivery can outlast the phone's move to another job.
+        self._flush_manifests()
+        self._write_record(
             history.UploadAnswered(
                 now,
                 self._client_id,
@@ -146,6 +148,7 @@ class Recorder:
                 event.sent_bytes,
                 self._get_misbehaviour(update),
                 is_duplicate,
+                job_id=update.job_id,
             )
         )
 
