@@ -1,5 +1,6 @@
 """The parts of an emulated phone."""
 
+import contextlib
 import gzip
 import random
 
@@ -128,6 +129,18 @@ async def test_phone_that_shares_a_body_must_receive_every_byte_itself(tmp_path)
     with pytest.raises(IntegrityError):
         await corrupt_sink.write(data[::-1])
     assert [download.digest in store.get_blob_digests() for store in stores] == [True, False, False]
+
+
+async def test_small_block_that_differs_from_the_verified_bytes_is_refused(tmp_path):
+    blobs = SharedBlobs(BlobStore(tmp_path / "initial").directory, tmp_path / "shared", lambda record: None)
+    data = bytes(range(100))
+    download = Download(kind="raw", digest=compute_digest(data), max_size_bytes=100, parameter_count=50)
+    stores = [MemoryStore(blobs) for _ in range(4)]
+    for store, body in zip(stores, (data, data[::-1], data[:98], data), strict=True):
+        await (sink := await store.open_download(download)).write(body)
+        with contextlib.suppress(IntegrityError):
+            await sink.finish()
+    assert [download.digest in store.get_blob_digests() for store in stores] == [True, False, False, True]
 
 
 def test_charging_windows_start_from_steady_state():

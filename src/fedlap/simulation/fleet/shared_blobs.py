@@ -7,6 +7,7 @@ import os
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -16,10 +17,28 @@ from fedlap.codec.kernels import Bytes
 from fedlap.codec.patch import apply_patch
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS, get_upload_order
 from fedlap.simulation.history import Record, RevisionSampled
 
-_MAPPED_FILE_COUNT = 64
+_MAPPED_FILE_COUNT = 256
+# Fewer take a few milliseconds, less than a thread would wait for the interpreter lock.
+_MIN_THREAD_VALUE_COUNT = 2**17
+
+ResultT = TypeVar("ResultT")
+
+
+def start_computation(value_count: int, compute: Callable[[], ResultT]) -> asyncio.Future[ResultT]:
+    """Call `compute`, which encodes or decodes `value_count` values, at once or in the worker's threads."""
+    loop = asyncio.get_running_loop()
+    if value_count >= _MIN_THREAD_VALUE_COUNT:
+        return loop.run_in_executor(None, compute)
+    future = loop.create_future()
+    try:
+        future.set_result(compute())
+    except Exception as error:
+        future.set_exception(error)
+    return future
 
 
 class DownloadBody:
@@ -68,8 +87,9 @@ class SharedBlobs:
     async def verify_body(self, download: Download, body: DownloadBody, stripe_count: int | None) -> None:
         """Decode the complete `body` and keep the blob. Raise IntegrityError unless its digest matches."""
         if body.verification is None:
-            loop = asyncio.get_running_loop()
-            body.verification = loop.run_in_executor(None, self._add_blob, download, body.data, stripe_count)
+            value_count = download.parameter_count * (stripe_count or STRIPE_COUNT) // STRIPE_COUNT
+            add_blob = functools.partial(self._add_blob, download, body.data, stripe_count)
+            body.verification = start_computation(max(value_count, len(body.data)), add_blob)
         await asyncio.shield(body.verification)
 
     def _map_blob(self, digest: str) -> Bytes:
@@ -82,6 +102,8 @@ class SharedBlobs:
         if identity in self._decoded_bodies:
             return
         blob = self._decode_body(download, body)
+        if not is_large and self._equals_verified_blob(download.digest, blob):
+            return
         if (digest := compute_digest(blob.data)) != download.digest:
             raise IntegrityError(f"{download.path} gives digest {digest}, expected {download.digest}")
         is_new = self._publish_blob(digest, blob)
@@ -91,6 +113,14 @@ class SharedBlobs:
                 order = get_upload_order(download.parameter_count, stripe_count)
                 sample = blob.view(np.uint16)[order.compared_indices]
                 self._write_record(RevisionSampled(time.time(), digest, compute_digest(sample.data)))
+
+    def _equals_verified_blob(self, digest: str, blob: Bytes) -> bool:
+        """Comparing with bytes of that digest gives the hash's verdict in a tenth of its time."""
+        try:
+            verified = self.map_blob(digest)
+        except FileNotFoundError:
+            return False
+        return bool(np.array_equal(verified, blob))
 
     def _decode_body(self, download: Download, body: bytearray) -> Bytes:
         if download.kind in ("blob", "raw"):

@@ -1,6 +1,7 @@
 """The synthetic replacement of the trainer: timed steps and a generated update, with no thread per phone."""
 
 import asyncio
+import functools
 import math
 import random
 import time
@@ -21,6 +22,7 @@ from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.statistics import ClientStatistics
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
 from fedlap.simulation.fleet.memory_store import MemoryStore
+from fedlap.simulation.fleet.shared_blobs import start_computation
 from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.updates import SyntheticPayload, UpdateRecipe
 
@@ -44,8 +46,6 @@ class SyntheticLearner:
         self._worker = worker
         self._store = store
         self._block_digests: list[str] = []
-        self._loss_difference: float | None = None
-        """What the client will report, so that the update can be encoded ahead."""
         self.last_width: int | None = None
         self._next_step_time = 0.0
         self._resume_time = self.encoding_seconds = 0.0
@@ -78,17 +78,17 @@ class SyntheticLearner:
     async def train_round(self, plan: RoundPlan) -> "_SyntheticRound | PendingRound":
         spec = self._job.spec
         losses = None if plan.reference_blocks is None else self._evaluate_pair(plan.reference_blocks)
-        if losses or not self._job.guarantee:
-            self._loss_difference = losses.candidate - losses.reference if losses else None
         self._next_step_time = max(time.monotonic(), self._resume_time)
         max_step_count, step_seconds = plan.step_count, self._phone.train_seconds / spec.local_steps
         if self._worker.behaviour.median_example_count:
             max_step_count = min(-(-self._phone.example_count // spec.batch_size), max_step_count)
         result = _SyntheticRound(self, plan, spec, self._phone.example_count, max_step_count, {}, losses)
+        if self._job.guarantee:  # The client chooses the update's norm only after the round.
+            return await self._follow_schedule(result, step_seconds)
         delay_seconds = random.Random(plan.seed).random() * _GENERATION_WINDOW * max_step_count * step_seconds
         timer = asyncio.get_running_loop().call_later(delay_seconds, self._generate_ahead, result)
         try:
-            if self._job.guarantee or spec.round_seconds:
+            if spec.round_seconds:
                 return await self._follow_schedule(result, step_seconds)
             step_count = 0
             while plan.should_continue(step_count) and step_count < max_step_count:
@@ -119,14 +119,15 @@ class SyntheticLearner:
         return PendingRound(result.step_count, collect_result)
 
     def _generate_ahead(self, result: "_SyntheticRound") -> None:
-        plan = result.plan
+        plan, losses = result.plan, result.held_out_losses
+        difference = losses.candidate - losses.reference if losses else None
         expected_metadata = replace(
             plan.metadata,
             width=self.last_width or plan.scheme.widths[0],
             step_count=result.step_count,
             allowed_step_count=plan.step_count,
             weight=result.weight,
-            statistics=ClientStatistics(loss_difference=self._loss_difference, **result.work._asdict()),
+            statistics=ClientStatistics(loss_difference=difference, **result.work._asdict()),
         )
         result.generations[expected_metadata] = self.start_generation(plan, expected_metadata)
 
@@ -135,8 +136,9 @@ class SyntheticLearner:
         self._resume_time = time.monotonic() + duration_seconds
 
     def start_generation(self, plan: RoundPlan, metadata: UpdateMetadata) -> asyncio.Future[_GeneratedUpdate]:
-        """Compute the update and the provisional block in the worker's thread pool."""
-        return asyncio.get_running_loop().run_in_executor(None, self._generate_update, plan, metadata)
+        """Compute the update and the provisional block."""
+        value_count = get_block_values(self._job, plan.block).count
+        return start_computation(value_count, functools.partial(self._generate_update, plan, metadata))
 
     def _generate_update(self, plan: RoundPlan, metadata: UpdateMetadata) -> _GeneratedUpdate:
         job, trained = self._job, get_block_values(self._job, plan.block)

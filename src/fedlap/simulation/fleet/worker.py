@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import gc
+import logging
 import os
 import sys
 import time
@@ -55,6 +56,7 @@ def create_population(
 async def run_worker(spec: WorkerSpec, table: PhoneTable) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     asyncio.get_running_loop().set_exception_handler(report_loop_error)
+    logging.getLogger("fedlap.client").setLevel(logging.WARNING)
     compile_kernels()
     links = LinkPool(spec.segment_counts, spec.has_link_priority) if spec.segment_counts else None
     with HistoryWriter(Path(spec.history_directory), WORKER_FILE_PREFIX) as writer:
