@@ -37,14 +37,23 @@ def find_serving_aggregators(simulation, min_connection_count):
     return processes
 
 
+def pin_processes(simulation, aggregators):
+    """Give each aggregator a core of its own, and the other processes the remaining ones."""
+    cpus = simulation.cpu_affinity()
+    own_cpus = {process: [cpu] for process, cpu in zip(aggregators, cpus, strict=False)}
+    for process in (simulation, *simulation.children(recursive=True)):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for thread in process.threads():
+                psutil.Process(thread.id).cpu_affinity(own_cpus.get(process, cpus[len(aggregators) :]))
+
+
 def throttle_process(process, cpu_share):
-    """Pin `process` to one core and stop it periodically until it exits. Return its peak connection count."""
-    peak_count, cpu, periods = 0, process.cpu_num(), itertools.count()
+    """Stop `process` periodically until it exits. Return its peak connection count."""
+    peak_count, periods = 0, itertools.count()
     with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
-        for thread in process.threads():
-            psutil.Process(thread.id).cpu_affinity([cpu])
         while process.status() != psutil.STATUS_ZOMBIE:
-            process.suspend()
+            if cpu_share < 1:
+                process.suspend()
             try:
                 resume_at = time.monotonic() + QUOTA_PERIOD_SECONDS * (1 - cpu_share)
                 if next(periods) % 20 == 0:
@@ -76,12 +85,15 @@ def main():
         if simulation.poll() is not None:
             sys.exit("the simulation ended before clients connected to the aggregator")
         time.sleep(0.5)
+    pin_processes(simulation, aggregators)
     with ThreadPoolExecutor(len(aggregators)) as executor:
         peak_connection_count = max(
             executor.map(throttle_process, aggregators, itertools.repeat(arguments.cpu_share))
         )
     exit_status = simulation.wait()
     report = json.loads((arguments.output_dir / "report.json").read_text())
+    if report["errors"]:
+        sys.exit(f"the simulation failed: {report['errors']}")
     keys = ("effective_ratio", "counted_work", "mean_upload_bits", "round_seconds", "counted_updates")
     figures = {key: report[key] for key in keys}
     figures["updates_per_second"] = report["counted_updates"] / report["wall_seconds"]
