@@ -293,11 +293,32 @@ clients'. The audit log's times, between each command's start and end, gave the 
 tolerance was not raised: with that drift subtracted, the last two runs pass at a tolerance of 0, and the closest announcement
 follows the majority by 17 ms. The check itself does not measure offsets.
 
+## Shared fleets, sites and enrolment
+
+A model that had written none of the product extended the check. It had been failing, and two faults in the checker were hidden behind that.
+
+| Fault of the checker | Cause |
+|---|---|
+| Every version that a restore dropped counted as lost | Contributor lists had become compressed, and the collector kept only blobs that start as JSON. The first guess, concurrent jobs, was wrong |
+| No fault fired at a commit step | The launcher had begun to count only the steps of a scenario's main job. Only the line of statistics showed it |
+| With a cold kernel cache, no key holder started within 120 s on three cores | 16 processes compiled the same kernels at once |
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Is a budget refusal justified? | Bound each client's cost from its recorded updates and assignments, and count the clients with 5% left | One client in every round at the largest norm, which justified any refusal after one cancelled job |
+| Did an evaluation compare the right bytes? | A device's loss is a hash of its tensors, so the checker computes the expected difference from the two manifests | A constant, which any pair of models gives |
+| Does a renewal reset anything? | Raw clients, which ignore their budgets, change credentials every second. The unchanged checks of P2 and P6 then answer it | Shipped clients with a bootstrap file: they stop at their own limit, and so test no key holder |
+| Expiry | Tokens last 30 s, so urgent revocations are also retired during a run | An hour, which exercises neither |
+| Exclusion | A directed phase after the random faults, with no other fault | Random faults: a second one within 2 s legitimately halts commits, so no progress could be required |
+
+One report was the checker's own: after a restore, the audit log attributes to the service the revocations that it recovers from the aggregators.
+
 ## Not covered
 
 - Uploads that are answered after a restore, for jobs from before it: their contributor lists may be lost.
 - Pairwise and one-way cuts and slow links, which are faults of `fedlap simulate` and of the deterministic simulation.
-- Job expiry, revocations and drains under random faults. They have directed tests only.
+- Job expiry, drains and the issuer's caps under random faults. They have directed tests only.
+- A refused resumption is accepted if any later job shares the budget. Its amounts are not verified.
 - Large blocks with a large cohort: no run fills an aggregator's upload queue or exhausts its connection grants.
 - A continuation is planned with the clients' mean remaining budget. If that is very uneven, the job can still wait, and says why.
 - Half of a cohort, or one client when `clients_per_round` is at most 3, can still set long deadlines.
