@@ -18,6 +18,11 @@ no late one resets its timeouts. Every reset needs a new version, so elections c
 
 Without the pause, all six runs before the fix had 19 versions and no election. So did four of six after it. The other two, beside other load, had 18 and 15 versions, and 3 and 4 elections.
 
+**It recurred** in 1 of 12 seeds, with 65 s for two versions. A replica whose own link had just been congested saw the next leader's first heartbeats late, so it kept its doubled timeout
+for that whole term. When that leader was congested, its heartbeats came every 1.2 to 2.4 s: one follower timed out 16 times, and the other did not vote.
+A follower cannot tell whose link is slow, but the leader can. It now reports progress only while a majority has never been late, and every replica then resets its timeouts.
+In 32 seeds the slowest of 192 leaders took 16 s.
+
 **Limit.** A node's own resignations within five minutes still double its wait for the next one, up to 64 s. The key holders' leaders commit no versions, so their timeouts are unchanged.
 
 **Test.** `tests/deterministic/test_successive_congestion.py` fails without the fix.

@@ -1,9 +1,12 @@
 """A leader with a congested link hands over, however many leaders did so recently."""
 
 import asyncio
+import contextlib
 import math
 
-from fedlap.replication.lateness import LatenessWatch
+import pytest
+
+from tests.deterministic import faults
 from tests.deterministic.cluster import Settings
 from tests.deterministic.test_slowness import check_schedule, saturate_links
 
@@ -28,13 +31,23 @@ def test_each_of_six_successively_congested_leaders_is_replaced_within_a_minute(
     check_schedule(run_schedule, Settings(rounds=60, train_seconds=2.0))
 
 
-async def test_only_a_leader_without_a_late_heartbeat_resets_the_timeouts():
-    watch = LatenessWatch()
-    for epoch in (1, 2):
-        watch.record_leader(epoch)
-        watch.record_late_heartbeat()
-    watch.record_progress()
-    assert watch.timeout_factor == 2
-    watch.record_leader(3)
-    watch.record_progress()
-    assert watch.timeout_factor == 1
+@pytest.mark.parametrize(("late_count", "expected_factor"), [(1, 1), (2, 2)])
+def test_a_version_resets_all_timeouts_only_if_a_majority_was_on_time(late_count, expected_factor):
+    async def run_schedule(cluster):
+        await cluster.start()
+        leader = cluster.find_leader()
+        followers = [host for host in cluster.list_hosts("coordinator") if host is not leader]
+        watches = [cluster.replicas[host]._replica.lateness for host in (leader, *followers)]
+        async with contextlib.AsyncExitStack() as stack:
+            for host in followers[:late_count]:
+                await stack.enter_async_context(faults.pause(cluster, host))
+            await asyncio.sleep(1.5)
+        assert cluster.checker.get_announced_version() == 0
+        for watch in watches:
+            watch.record_late_heartbeat()
+            watch.timeout_factor = 2
+        await cluster.wait_for_version(2)
+        assert cluster.find_leader() is leader
+        assert [watch.timeout_factor for watch in watches] == [expected_factor] * 3
+
+    check_schedule(run_schedule, Settings(rounds=4, train_seconds=4.0))

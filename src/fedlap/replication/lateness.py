@@ -16,7 +16,6 @@ class LatenessWatch:
         """Doubles if a leader is replaced just after a late heartbeat. Its own work may be the cause."""
         self._epoch: int | None = None
         self._late_time = self._timeout_time = -math.inf
-        self._is_epoch_late = False
 
     def record_leader(self, epoch: int) -> None:
         now = asyncio.get_running_loop().time()
@@ -25,17 +24,18 @@ class LatenessWatch:
         if epoch != self._epoch:
             if self._late_time > now - SUSPICION_SECONDS:
                 self.timeout_factor = min(2 * self.timeout_factor, MAX_TIMEOUT_FACTOR)
-            self._epoch, self._timeout_time, self._is_epoch_late = epoch, -math.inf, False
+            self._epoch, self._timeout_time = epoch, -math.inf
 
     def record_late_heartbeat(self) -> None:
         """A leader calls this for a late reply."""
         self._late_time = asyncio.get_running_loop().time()
-        self._is_epoch_late = True
 
     def record_progress(self) -> None:
-        """A leader that commits a version without a late heartbeat shows that leading congests no link."""
-        if not self._is_epoch_late:
-            self.timeout_factor = 1
+        """The leader has committed a version, and kept a majority on time. So leading congests no link.
+
+        Heartbeats that were late only here do not count, because this replica's own link may be the cause.
+        """
+        self.timeout_factor = 1
 
     def record_timeout(self) -> None:
         self._timeout_time = asyncio.get_running_loop().time()

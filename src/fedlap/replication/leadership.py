@@ -189,8 +189,9 @@ class Leadership:
 
     def record_progress(self) -> None:
         """Call this after the commit of a version, which is a leader's heaviest traffic."""
-        self._has_progress = True
-        self._replica.lateness.record_progress()
+        if len(self._presence.punctual_ids) >= self._required_peer_count:
+            self._has_progress = True
+            self._replica.lateness.record_progress()
 
     def extend_timeout(self, code: str, timeout_seconds: float) -> float:
         """Double `timeout_seconds` for each recent resignation with `code`.

@@ -118,7 +118,7 @@ class Heartbeat(Message, frozen=True, tag="heartbeat"):
     committed_index: Count = 0
     """Index of the latest record that this leader has committed."""
     has_progress: bool = False
-    """This leader has committed a version. See LatenessWatch.record_progress."""
+    """This leader has committed a version while a majority was on time. See LatenessWatch.record_progress."""
     absence_counts: dict[str, Count] = msgspec.field(default_factory=dict)
     """By unresponsive replica, the heartbeat intervals since it answered any leader."""
     nonvoter_ids: tuple[str, ...] = ()

@@ -204,7 +204,7 @@ class Participant:
             if heartbeat_count != self.replica.heartbeat_count:
                 if late_epoch is not None and late_epoch == self.replica.leader_epoch:
                     lateness.record_late_heartbeat()
-                elif self.replica.has_leader_progress:
+                if self.replica.has_leader_progress:
                     lateness.record_progress()
                 late_epoch = None
             elif epoch is not None and silent_count >= timeout_tick_count:

@@ -24,6 +24,8 @@ class PeerPresence:
         """Intervals since each peer answered this leader as a recovered replica."""
         self.stopped_ids: set[str] = set()
         """Peers that have since refused a connection, or were recovering."""
+        self.punctual_ids = set(replica.membership.peer_ids)
+        """Peers whose every reply in this epoch came within a follower's shortest timeout."""
         self._replica, self._lateness = replica, replica.lateness
         counts, report_time = replica.absence_report
         elapsed_count = int((asyncio.get_running_loop().time() - report_time) / HEARTBEAT_SECONDS)
@@ -36,6 +38,8 @@ class PeerPresence:
         for peer_id in self.silent_counts:
             self.silent_counts[peer_id] += 1
             self._absence_counts[peer_id] += 1
+            if self.silent_counts[peer_id] > MAX_REPLY_HEARTBEATS:
+                self.punctual_ids.discard(peer_id)
         self._replica.absence_report = self.get_absence_counts(), asyncio.get_running_loop().time()
 
     def record_reply(self, peer_id: str) -> None:
