@@ -14,8 +14,8 @@ TENURE_MARGIN = 1.5
 _JUMP_EXPONENT = 0.3
 # A client's first round has no provisional block, so very short tenures cost quality.
 _MIN_TENURE_ROUNDS = 7
-# Under a guarantee a patch has about 6 bits per trained value, and an update 20.
-_PATCH_TRAFFIC_SHARE = 6 / 26
+# A client is invited for this many rounds more than it trains: it catches up first, and uploads last.
+_STANDBY_ROUNDS = 2
 _TYPICAL_CORRELATION = 0.8
 
 
@@ -37,7 +37,7 @@ def compute_tenure(job: JobDescriptor, missed_count: int, catch_up_ratio: float)
 def choose_private_tenure(job: JobDescriptor, budget: float) -> float:
     """Return the rounds over which a client of an unlimited fleet should spend the cost `budget`.
 
-    Fewer rounds need less noise and more catch-up traffic. The result has the highest block rate per byte.
+    Fewer rounds need less noise and more standby time. The result has the highest block rate per phone-hour.
     See journal/rounds-per-client.md.
     """
     if job.spec.tenure_rounds:
@@ -45,12 +45,11 @@ def choose_private_tenure(job: JobDescriptor, budget: float) -> float:
     block_count, missed_count = len(job.layout.blocks), job.spec.rounds // 2
     traffic_tenure = _compute_traffic_tenure(job, missed_count, NEW_CLIENT_CATCH_UP_RATIO)
     max_tenure = max(min(traffic_tenure, block_count / TENURE_MARGIN), 1.0)
-    # The noise cancels, so a jump over several passes is no larger than a patch.
-    catch_up_size = _PATCH_TRAFFIC_SHARE * min(missed_count, block_count)
 
     def compute_merit(tenure: float) -> float:
-        noise = tuning.estimate_relative_noise(job, math.sqrt(tenure / budget), _TYPICAL_CORRELATION)
+        noise_multiplier = math.sqrt(TENURE_MARGIN * tenure / budget)
+        noise = tuning.estimate_relative_noise(job, noise_multiplier, _TYPICAL_CORRELATION)
         block_rate = min(tuning.choose_block_rate(job, noise), tuning.MAX_NOISY_BLOCK_RATE)
-        return block_rate / (1 + catch_up_size / tenure)
+        return block_rate / (1 + _STANDBY_ROUNDS / tenure)
 
     return max([*range(_MIN_TENURE_ROUNDS, math.ceil(max_tenure)), max_tenure], key=compute_merit)
