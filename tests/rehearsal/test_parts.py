@@ -97,6 +97,11 @@ def test_the_whole_fleet_counts_as_enrolled_for_the_default_delta():
     assert plan_rehearsal(run.spec, MaskedJob().descriptor.layout).guarantee.delta == pytest.approx(1e-7)
 
 
+def test_the_seed_decides_the_participation():
+    """Otherwise the runs of a sweep would differ by more than their settings."""
+    assert simulate_fleet()[1] == simulate_fleet()[1] != simulate_fleet(seed=2)[1]
+
+
 def test_a_fleet_that_cannot_finish_the_job_is_reported():
     with pytest.raises(InvalidInputError, match=r"stalls after 0 of 12 rounds.*min_updates"):
         simulate_fleet(online_rounds=1, offline_rounds=1000)

@@ -1,5 +1,6 @@
 """Who sends what in each round, by the shipped scheduler on a modelled fleet."""
 
+import random
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -71,7 +72,11 @@ def simulate_participation(job: JobDescriptor, run: RunSettings) -> Participatio
     service = Service(scenario, assumptions, _scale_fleet(job, cohort_size, population))
     phone_indexes = {client_id: index for index, client_id in enumerate(service.clients)}
     rounds, upload_sizes = list[list[CountedUpdate]](), list[int]()
+    # The shipped RetrySchedule draws from the global generator, which the caller gets back unchanged.
+    random_state = random.getstate()
+    random.seed(spec.seed)
     figures = service.run_job()
+    random.setstate(random_state)
     for number, updates in enumerate(figures.counted_updates, start=1):
         widths = {
             service.get_update_size(job.get_block(number), item): item for item in service.scheme.widths[::-1]
