@@ -308,6 +308,18 @@ def test_client_that_the_key_holders_refuse_for_its_budget_reports_none_and_trai
     assert not driver.list_running(ops.TrainRound)
 
 
+def test_budget_refusal_is_reported_although_a_later_round_waits_for_the_refused_one() -> None:
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
+    driver.announce(0, {1: None, 2: None})
+    driver.train_round()
+    driver.train_round()
+    driver.end(ops.SendUpdate, UploadReply("invalid", "i0", reason="budget"))
+    send = driver.get_running(ops.SendUpdate)
+    driver.end(ops.SendUpdate, UploadReply("received", send.aggregator.incarnation))
+    driver.announce(0, {1: None, 2: None})
+    assert "key holders' count" in get_request(driver).refusal.message
+
+
 async def test_record_of_release_0_2_0_opens_and_a_new_one_survives_a_restart(tmp_path: Path) -> None:
     ledger = {"spent_cost": 0.5, "update_counts": {"a" * 64: 2}}
     (tmp_path / "record.json").write_text(json.dumps({"record": {"ledger": ledger}, "format_version": 1}))

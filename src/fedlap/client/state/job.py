@@ -137,9 +137,8 @@ class JobState:
             for item in self._uploads
         )
 
-    @property
-    def has_uncommitted_updates(self) -> bool:
-        return self.has_undelivered_updates or bool(self._uploads)
+    def has_uncommitted_updates(self, last_round: int) -> bool:
+        return self.has_undelivered_updates or any(item.round <= last_round for item in self._uploads)
 
     def has_final_version(self, snapshot: ops.Snapshot) -> bool:
         version = self.announced_version

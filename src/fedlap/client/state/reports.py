@@ -12,10 +12,11 @@ def _find_refusal(job: JobState, is_participating: bool, now: float) -> JobRefus
     reason = job.privacy.violation if job.is_announced else None
     if reason is None and (exhaustion := job.privacy.find_exhaustion()):
         # A refusal ends the invitation, so it waits for the last update's commit: its aggregator may fail.
+        # A later round may never commit without this client, so the refusal does not wait for that.
         # Without another round, the client may see the job's end.
-        is_assigned = not all(map(job.privacy.can_afford, job.assignments.by_round))
-        has_work = job.has_uncommitted_updates or job.find_assignment(now)
-        is_due = not is_participating or (is_assigned and not has_work)
+        unaffordable_rounds = [item for item in job.assignments.by_round if not job.privacy.can_afford(item)]
+        has_work = job.has_uncommitted_updates(min(unaffordable_rounds, default=0))
+        is_due = not is_participating or (unaffordable_rounds and not (has_work or job.find_assignment(now)))
         reason = exhaustion if is_due else None
     if not reason:
         return job.compute.load_error
