@@ -1,7 +1,8 @@
 """Peak resident memory of two `fedlap client` processes that finish a job, on a loopback cluster.
 
-    python benchmarks/training_step.py create llama-3b
+    python benchmarks/training_step.py create llama-3b --gguf llama-3b.gguf
     python benchmarks/client_memory.py llama-3b run --cpus native arm
+    python benchmarks/client_memory.py llama-3b.gguf run --small-client small/bin/fedlap --upload-bits 1
 
 The job trains the first blocks, which need the most memory. A client that exceeds --limit-gb is killed,
 as on a phone. --evict drops its blocks from the page cache continuously, so that every pass reads the disk.
@@ -22,6 +23,7 @@ from pathlib import Path
 import psutil
 from training_step import CAPABILITIES, write_chats
 
+from fedlap.model.gguf.header import GgufHeader
 from fedlap.protocol.job import create_schedule
 
 FEDLAP = [sys.executable, "-m", "fedlap"]
@@ -59,11 +61,17 @@ def measure_disk_gb(directory: Path) -> float:
     return int(output.split()[0]) / 1e9
 
 
+def count_layers(model: Path) -> int:
+    if model.is_file():
+        return sum(tensor.name.endswith(".attn_norm.weight") for tensor in GgufHeader(model).reader.tensors)
+    return json.loads((model / "config.json").read_text())["num_hidden_layers"]
+
+
 def write_job(arguments: argparse.Namespace) -> None:
-    block_count = json.loads((arguments.model / "config.json").read_text())["num_hidden_layers"]
+    block_count = count_layers(arguments.model)
     seed = next(seed for seed in itertools.count() if create_schedule(block_count, 2, seed) == (1, 0))
     settings = {"model": str(arguments.model), "rounds": arguments.rounds, "clients_per_round": 2}
-    settings |= {"local_steps": arguments.steps, "seed": seed}
+    settings |= {"local_steps": arguments.steps, "seed": seed, "upload_bits": arguments.upload_bits or "auto"}
     settings |= {"privacy_epsilon": "inf" if arguments.dense else 8}
     Path("job.toml").write_text(
         "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
@@ -71,13 +79,18 @@ def write_job(arguments: argparse.Namespace) -> None:
     write_chats(Path("chats.jsonl"), 512, 20)
 
 
-def start_client(arguments: argparse.Namespace, name: str, cpu: str) -> subprocess.Popen[bytes]:
+def start_client(
+    arguments: argparse.Namespace, name: str, cpu: str, memory_gb: float
+) -> subprocess.Popen[bytes]:
     run_fedlap("token", "issue", name, "--output", f"{name}.toml")
     program = CLIENT_PROGRAM.format(capabilities=CAPABILITIES.get(cpu))
+    command = [sys.executable, "-c", program, "client", "--backend", "pytorch"]
+    if arguments.small_client:
+        command = [arguments.small_client, "client", "--memory-gb", str(memory_gb)]
     options = ["--profile", f"{name}.toml", "--data", "chats.jsonl", "--directory", name, "--stop-after-job"]
     with Path(f"{name}.log").open("w") as log:
         return subprocess.Popen(
-            [*shlex.split(arguments.wrapper), sys.executable, "-c", program, "client", *options],
+            [*shlex.split(arguments.wrapper), *command, *options],
             env=os.environ | {"OMP_NUM_THREADS": str(arguments.threads)},
             stderr=log,
         )
@@ -90,11 +103,14 @@ def run_job(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
     write_job(arguments)
     with subprocess.Popen([*FEDLAP, "client", "seed", arguments.model, "--directory", "a"]):
         job_id = run_fedlap("job", "submit", "job.toml")
-    Path("b").mkdir()
-    subprocess.check_call(["cp", "-al", "a/blobs", "b/blobs"])
+    if arguments.model.is_file():
+        run_fedlap("client", "seed", arguments.model, "--directory", "b")
+    else:
+        Path("b").mkdir()
+        subprocess.check_call(["cp", "-al", "a/blobs", "b/blobs"])
     clients = {}
-    for name, cpu in zip("ab", arguments.cpus, strict=True):
-        clients[name] = stack.enter_context(start_client(arguments, name, cpu))
+    for name, cpu, memory_gb in zip("ab", arguments.cpus, arguments.memory_gb, strict=True):
+        clients[name] = stack.enter_context(start_client(arguments, name, cpu, memory_gb))
         stack.callback(clients[name].kill)
     peaks = {
         name: dict.fromkeys(("peak_rss_gb", "tokenizer_private_gb", "peak_disk_gb"), 0.0) for name in clients
@@ -126,6 +142,15 @@ def main() -> None:
     parser.add_argument("model", type=lambda name: Path(name).resolve())
     parser.add_argument("output_directory", type=Path, help="needs four times the model's size")
     parser.add_argument("--cpus", nargs=2, choices=["native", *CAPABILITIES], default=["native", "arm-bf16"])
+    parser.add_argument(
+        "--small-client",
+        type=lambda name: Path(name).absolute(),
+        help="the command of a [device] installation",
+    )
+    parser.add_argument("--memory-gb", type=float, nargs=2, default=[1.0, 0.6], help="of the small clients")
+    parser.add_argument(
+        "--upload-bits", type=int, default=None, help="two clients otherwise train few values"
+    )
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=2)
     parser.add_argument("--threads", type=int, default=2)

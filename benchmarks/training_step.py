@@ -67,7 +67,7 @@ LAYOUTS = {
 
 
 def create_checkpoint(directory: Path, model_type: str) -> None:
-    """Save random weights, one shard per layer, with the tokenizer of SmolLM2."""
+    """Save random weights, one shard per layer, with an extension of the tokenizer of SmolLM2."""
     config = transformers.AutoConfig.for_model(
         model_type, tie_word_embeddings=True, dtype="bfloat16", **LAYOUTS[model_type]
     )
@@ -88,6 +88,20 @@ def create_checkpoint(directory: Path, model_type: str) -> None:
         save_file(tensors, directory / shard)
     (directory / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
     transformers.AutoTokenizer.from_pretrained(TOKENIZER_NAME).save_pretrained(directory)
+    extend_tokenizer(directory / "tokenizer.json", config.vocab_size)
+
+
+def extend_tokenizer(path: Path, vocabulary_size: int) -> None:
+    """Add tokens until the tokenizer needs the memory of a real one. Like Llama 3's, each has every merge."""
+    settings, generator = json.loads(path.read_text()), random.Random(0)
+    vocabulary, merges = settings["model"]["vocab"], settings["model"]["merges"]
+    words = [token for token in vocabulary if token.isascii() and token.isalpha() and len(token) < 4]
+    while len(vocabulary) < vocabulary_size:
+        if (token := "".join(generator.choices(words, k=2))) not in vocabulary:
+            splits = ([token[:index], token[index:]] for index in range(1, len(token)))
+            merges += [split for split in splits if all(part in vocabulary for part in split)]
+            vocabulary[token] = len(vocabulary)
+    path.write_text(json.dumps(settings))
 
 
 def import_model(model: str, directory: Path) -> None:

@@ -9,10 +9,10 @@ from pathlib import Path
 import gguf
 import numpy as np
 
-from fedlap.codec.floats import convert_to_float32, round_to_bits
-from fedlap.codec.ggml import count_bytes, dequantise_to_floats
+from fedlap.codec.floats import convert_to_float32
+from fedlap.codec.ggml import count_bytes, dequantise_to_bfloat16, dequantise_to_floats, get_group_sizes
 from fedlap.codec.grid import list_tensor_ranges
-from fedlap.codec.kernels import Bits, Floats
+from fedlap.codec.kernels import Bits, Bytes, Floats
 from fedlap.codec.requantiser import add_change
 from fedlap.model.gguf.header import ORIGIN_KEY, GgufHeader
 from fedlap.model.gguf.values import interleave_rows, open_block
@@ -44,7 +44,7 @@ class RoundingError:
         self.change_squares += information * float(np.square(change).sum())
         self.products += information * float((change * stored_change).sum())
         self.error_squares += information * float(np.square(stored_change - change).sum())
-        self.unit_noise_squares += information * tensor.rate_factor**2 * change.size
+        self.unit_noise_squares += information * tensor.rate_factor**2 * math.prod(tensor.shape)
 
     def estimate_kept_share(self, gain: Gain | None) -> float:
         """Return the share of the change that the file holds, minus what its error costs of the `gain`."""
@@ -107,17 +107,14 @@ class GgufExporter:
                 file.writelines(read_file_chunks(self.base_path, offset, sources[offset].size))
             for layout, bits in self._iterate_trained_tensors():
                 tensor = self._tensors[layout.name]
-                old = dequantise_to_floats(sources[tensor.offset], tensor.type)
-                bits = interleave_rows(bits.reshape(tensor.shape[0], -1), tensor.head_size).reshape(-1)
-                # The rounding of the base to 16 bits is no part of the job's change.
-                change = convert_to_float32(bits, "bfloat16") - convert_to_float32(
-                    round_to_bits(old, "bfloat16"), "bfloat16"
+                bits = interleave_rows(bits.reshape(tensor.shape[0], -1), tensor.head_size)
+                data, *changes = _change_tensor(
+                    sources[tensor.offset], tensor.type, bits, types[tensor.offset]
                 )
-                data = add_change(sources[tensor.offset], tensor.type, change, types[tensor.offset])
                 file.seek(offsets[tensor.offset])
                 file.write(data.data)
                 if len(tensor.shape) > 1:
-                    error.add_matrix(layout, change, dequantise_to_floats(data, types[tensor.offset]) - old)
+                    error.add_matrix(layout, *changes)
         return len(header), error
 
     def _iterate_trained_tensors(self) -> Iterator[tuple[TensorLayout, Bits]]:
@@ -173,6 +170,30 @@ class GgufExporter:
         header += b"".join(entries)
         header += bytes(-len(header) % alignment)
         return header, {old: len(header) + new for old, new in offsets.items()}, len(header) + offset
+
+
+def _change_tensor(
+    source: Bytes, tensor_type: GgufType, bits: Bits, output_type: GgufType
+) -> tuple[Bytes, Floats, Floats]:
+    """Return the bytes that hold `bits`, and the job's and the stored change of the groups that differ.
+
+    A private job changes few groups, so only those become floats.
+    """
+    group_values, group_bytes = get_group_sizes(tensor_type)
+    groups, bits = np.array(source).reshape(-1, group_bytes), bits.reshape(-1, group_values)
+    # The rounding of the base to 16 bits is no part of the job's change.
+    dequantise_to_bfloat16(source, tensor_type, (old_bits := np.empty_like(bits)).reshape(-1))
+    rows = np.flatnonzero((bits != old_bits).any(axis=1) | (output_type != tensor_type))
+    if not rows.size:
+        return source, *np.empty((2, 0), np.float32)
+    change, old_values = (convert_to_float32(item[rows].reshape(-1), "bfloat16") for item in (bits, old_bits))
+    change -= old_values
+    data = add_change(old_data := groups[rows].reshape(-1), tensor_type, change, output_type)
+    stored_change = dequantise_to_floats(data, output_type) - dequantise_to_floats(old_data, tensor_type)
+    if output_type != tensor_type:
+        return data, change, stored_change
+    groups[rows] = data.reshape(-1, group_bytes)
+    return groups, change, stored_change
 
 
 def _choose_type(tensor: GgufTensor, matrix_type: GgufType | None) -> GgufType:
