@@ -2,7 +2,7 @@
 
     python benchmarks/training_step.py create llama-3b --gguf llama-3b.gguf
     python benchmarks/client_memory.py llama-3b run --cpus native arm
-    python benchmarks/client_memory.py llama-3b.gguf run --small-client small/bin/fedlap --upload-bits 1
+    python benchmarks/client_memory.py llama-3b.gguf run --small-client small/bin/fedlap
 
 The job trains the first blocks, which need the most memory. A client that exceeds --limit-gb is killed,
 as on a phone. --evict drops its blocks from the page cache continuously, so that every pass reads the disk.
@@ -71,7 +71,7 @@ def write_job(arguments: argparse.Namespace) -> None:
     block_count = count_layers(arguments.model)
     seed = next(seed for seed in itertools.count() if create_schedule(block_count, 2, seed) == (1, 0))
     settings = {"model": str(arguments.model), "rounds": arguments.rounds, "clients_per_round": 2}
-    settings |= {"local_steps": arguments.steps, "seed": seed, "upload_bits": arguments.upload_bits or "auto"}
+    settings |= {"local_steps": arguments.steps, "seed": seed}
     settings |= {"privacy_epsilon": "inf" if arguments.dense else 8}
     Path("job.toml").write_text(
         "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
@@ -148,9 +148,6 @@ def main() -> None:
         help="the command of a [device] installation",
     )
     parser.add_argument("--memory-gb", type=float, nargs=2, default=[1.0, 0.6], help="of the small clients")
-    parser.add_argument(
-        "--upload-bits", type=int, default=None, help="two clients otherwise train few values"
-    )
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=2)
     parser.add_argument("--threads", type=int, default=2)
