@@ -3,7 +3,8 @@
 import math
 import struct
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import astuple, dataclass
 from pathlib import Path
 
 import gguf
@@ -26,6 +27,10 @@ from fedlap.protocol.statistics import Gain
 
 # Noise as large as a job's whole change costs at most this share of its gain. See journal/gguf-export.md.
 _MAX_NOISE_COST_PER_GAIN = 0.3
+# The temporary arrays of this many values stay in the processor's cache.
+_CHUNK_VALUES = 2**18
+# Each thread holds about three times the size of a block.
+_THREAD_COUNT = 4
 
 
 @dataclass
@@ -39,12 +44,13 @@ class RoundingError:
     unit_noise_squares: float = 0.0
     """Those of the noise for which ModelLayout.noise_sensitivity states the loss."""
 
-    def add_matrix(self, tensor: TensorLayout, change: Floats, stored_change: Floats) -> None:
+    def add_values(self, tensor: TensorLayout, count: int, change: Floats, stored_change: Floats) -> None:
+        """Add `count` values of a matrix. The two arrays may omit unchanged ones."""
         information = math.pow(tensor.rate_factor, 1 / RATE_FACTOR_EXPONENT)
         self.change_squares += information * float(np.square(change).sum())
         self.products += information * float((change * stored_change).sum())
         self.error_squares += information * float(np.square(stored_change - change).sum())
-        self.unit_noise_squares += information * tensor.rate_factor**2 * math.prod(tensor.shape)
+        self.unit_noise_squares += information * tensor.rate_factor**2 * count
 
     def estimate_kept_share(self, gain: Gain | None) -> float:
         """Return the share of the change that the file holds, minus what its error costs of the `gain`."""
@@ -88,40 +94,39 @@ class GgufExporter:
 
     def write_file(self, path: Path, matrix_type: GgufType | None) -> tuple[int, RoundingError]:
         """Return the size of the header, and the error. Trained matrices get at least `matrix_type`."""
-        trained = [
-            self._tensors[item.name]
-            for block in self._chain.descriptor.layout.blocks
-            for item in block.tensors
-        ]
+        layout = self._chain.descriptor.layout
+        trained = [self._tensors[item.name] for block in layout.blocks for item in block.tensors]
         types = {tensor.offset: _choose_type(tensor, matrix_type) for tensor in trained}
         header, offsets, size_bytes = self._create_header(types)
         sources = {
             tensor.data_offset: tensor.data.reshape(-1).view(np.uint8) for tensor in self._reader.tensors
         }
-        error = RoundingError(self._chain.descriptor.layout.noise_sensitivity)
         with path.open("wb") as file:
             file.write(header)
             file.truncate(size_bytes)
             for offset in sorted(sources.keys() - types.keys()):
                 file.seek(offsets[offset])
                 file.writelines(read_file_chunks(self.base_path, offset, sources[offset].size))
-            for layout, bits in self._iterate_trained_tensors():
-                tensor = self._tensors[layout.name]
-                bits = interleave_rows(bits.reshape(tensor.shape[0], -1), tensor.head_size)
-                data, *changes = _change_tensor(
-                    sources[tensor.offset], tensor.type, bits, types[tensor.offset]
-                )
-                file.seek(offsets[tensor.offset])
-                file.write(data.data)
-                if len(tensor.shape) > 1:
-                    error.add_matrix(layout, *changes)
-        return len(header), error
 
-    def _iterate_trained_tensors(self) -> Iterator[tuple[TensorLayout, Bits]]:
-        for index, block in enumerate(self._chain.descriptor.layout.blocks):
-            bits = rebuild_revision(self._chain, index, self._version, self._read_blob)
-            for tensor, (start, stop) in zip(block.tensors, list_tensor_ranges(block), strict=True):
-                yield tensor, bits[start:stop]
+        def write_block(block: int) -> RoundingError:
+            error = RoundingError(layout.noise_sensitivity)
+            with path.open("r+b") as file:
+                for item, bits in self._iterate_trained_tensors(block):
+                    tensor = self._tensors[item.name]
+                    file.seek(offsets[tensor.offset])
+                    source, output_type = sources[tensor.offset], types[tensor.offset]
+                    file.writelines(_change_tensor(item, tensor, source, bits, output_type, error))
+            return error
+
+        with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+            errors = [astuple(item)[1:] for item in pool.map(write_block, range(len(layout.blocks)))]
+        return len(header), RoundingError(layout.noise_sensitivity, *np.sum(errors, axis=0).tolist())
+
+    def _iterate_trained_tensors(self, block: int) -> Iterator[tuple[TensorLayout, Bits]]:
+        layout = self._chain.descriptor.layout.blocks[block]
+        bits = rebuild_revision(self._chain, block, self._version, self._read_blob)
+        for tensor, (start, stop) in zip(layout.tensors, list_tensor_ranges(layout), strict=True):
+            yield tensor, bits[start:stop]
 
     def _read_blob(self, digest: str) -> bytes:
         if digest not in self._base.blocks:
@@ -173,6 +178,27 @@ class GgufExporter:
 
 
 def _change_tensor(
+    layout: TensorLayout,
+    tensor: GgufTensor,
+    source: Bytes,
+    bits: Bits,
+    output_type: GgufType,
+    error: RoundingError,
+) -> Iterator[memoryview]:
+    """Yield the bytes of `source` after its change to `bits`, and add a matrix's rounding to `error`."""
+    bits = interleave_rows(bits.reshape(tensor.shape[0], -1), tensor.head_size).reshape(-1)
+    # In the tensor's own type, the rounding of one group depends on the others.
+    chunk_values = bits.size if output_type == tensor.type else _CHUNK_VALUES
+    for start in range(0, bits.size, chunk_values):
+        chunk = source[count_bytes(tensor.type, start) : count_bytes(tensor.type, start + chunk_values)]
+        chunk_bits = bits[start : start + chunk_values]
+        data, *changes = _change_groups(chunk, tensor.type, chunk_bits, output_type)
+        if len(tensor.shape) > 1:
+            error.add_values(layout, chunk_bits.size, *changes)
+        yield data.data
+
+
+def _change_groups(
     source: Bytes, tensor_type: GgufType, bits: Bits, output_type: GgufType
 ) -> tuple[Bytes, Floats, Floats]:
     """Return the bytes that hold `bits`, and the job's and the stored change of the groups that differ.
@@ -185,7 +211,7 @@ def _change_tensor(
     dequantise_to_bfloat16(source, tensor_type, (old_bits := np.empty_like(bits)).reshape(-1))
     rows = np.flatnonzero((bits != old_bits).any(axis=1) | (output_type != tensor_type))
     if not rows.size:
-        return source, *np.empty((2, 0), np.float32)
+        return source, np.empty(0, np.float32), np.empty(0, np.float32)
     change, old_values = (convert_to_float32(item[rows].reshape(-1), "bfloat16") for item in (bits, old_bits))
     change -= old_values
     data = add_change(old_data := groups[rows].reshape(-1), tensor_type, change, output_type)
