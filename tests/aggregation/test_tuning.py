@@ -49,6 +49,13 @@ def test_the_expected_gain_is_near_the_measured_one(cohort_size, epsilon, measur
     ) == pytest.approx(measured_gain, abs=0.06)
 
 
+@pytest.mark.parametrize(("batch_size", "measured_gain"), [(1, 0.729), (3, 0.824)])
+def test_the_expected_gain_counts_the_tokens_of_a_larger_batch(batch_size, measured_gain):
+    settings = {"clients_per_round": 2000, "fleet_size": 20_000, "local_steps": 8, "batch_size": batch_size}
+    job = plan_job(SMOLLM2_SENSITIVITY, privacy_epsilon=8, **settings)
+    assert estimate_gain_nats(job) == pytest.approx(measured_gain, abs=0.03)
+
+
 @pytest.mark.parametrize(
     ("settings", "expected_text"),
     [

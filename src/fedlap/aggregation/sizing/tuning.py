@@ -32,8 +32,8 @@ _MIN_COHORT_RATE = 0.25
 _SMALL_COHORT_SIZE = 8
 # Noise on a vector's values, each of which scales a whole column, counts this many times.
 _VECTOR_NOISE_FACTOR = 10.0
-# Gain = _MAX_GAIN_NATS x (1 - (1 + steps x block rate / _FIRST_GAIN_STEPS) ** -_GAIN_EXPONENT),
-# less _NOISE_LOSS_NATS for noise of the tolerated variance. See journal/gain-prediction.md.
+# Gain = _MAX_GAIN_NATS x (1 - (1 + x / _FIRST_GAIN_STEPS) ** -_GAIN_EXPONENT), less _NOISE_LOSS_NATS for
+# noise of the tolerated variance. x is steps x sqrt(batch_size) x block rate. See journal/gain-prediction.md.
 _MAX_GAIN_NATS = 1.78
 _FIRST_GAIN_STEPS = 0.76
 _GAIN_EXPONENT = 0.2
@@ -123,7 +123,10 @@ def choose_gain_clip(job: JobDescriptor) -> float:
 
 
 def _estimate_noiseless_gain(job: JobDescriptor, block_rate: float) -> float:
-    step_count = job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps
+    # More tokens align an update better with the cohort's gradient, and its length grows with local_steps.
+    step_count = (
+        job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps * math.sqrt(job.spec.batch_size)
+    )
     return _MAX_GAIN_NATS * (1 - math.pow(1 + step_count * block_rate / _FIRST_GAIN_STEPS, -_GAIN_EXPONENT))
 
 
