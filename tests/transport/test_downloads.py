@@ -1,5 +1,7 @@
+import asyncio
 import random
 
+import aiohttp
 import pytest
 from aiohttp import web
 
@@ -141,3 +143,22 @@ async def test_operator_client_finds_the_leader_behind_a_stale_redirect(servers)
     await servers.start_node([web.get(api.JOBS_PATH, list_jobs)], "coordinator-3")
     async with OperatorClient(profile) as client:
         assert await client.list_jobs() == api.JobList(())
+
+
+async def test_the_read_timeout_of_a_finished_download_does_not_fail_the_next_one(servers):
+    async def send_body(request):
+        return web.Response(body=CONTENT[: int(request.match_info["digest"])])
+
+    async def download_twice(size_bytes):
+        http, timeout = await servers.open_client(), aiohttp.ClientTimeout(sock_read=2)
+        for idle_seconds in (2.2, 0):
+            url = f"{node.config.url}/v1/blobs/{size_bytes}"
+            async with http.request("GET", url, timeout=timeout) as response:
+                # A full buffer pauses the connection, so the body ends within the reader's next call.
+                await asyncio.sleep(0.3)
+                while await response.content.readany():
+                    pass
+            await asyncio.sleep(idle_seconds)
+
+    node = await servers.start_node([web.get("/v1/blobs/{digest}", send_body)])
+    await asyncio.gather(*map(download_twice, range(520_000, 800_000, 30_000)))

@@ -193,6 +193,9 @@ class HttpClient:
         """Yield a successful response with its body unread. `options` go to aiohttp."""
         try:
             async with self.session.request(method, url, allow_redirects=False, **options) as response:
+                if (protocol := response.connection and response.connection.protocol) is not None:
+                    # aiohttp 3.14 can restart this timer after the body. The next request then fails.
+                    response.content.on_eof(lambda: setattr(protocol, "read_timeout", None))
                 if response.status >= 300:
                     raise await _read_error(response)
                 yield response
