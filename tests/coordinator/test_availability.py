@@ -5,6 +5,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.scheduling.selection import select_cohort
 from fedlap.protocol.device_messages import CheckIn, LinkRates
 from fedlap.simulation.fleet_model.service import Assumptions, Service
 from fedlap.simulation.scenario import Fault, FleetTable, ModelTable, Scenario
@@ -90,3 +92,10 @@ def test_new_clients_get_the_ratio_of_upload_rates_to_those_of_a_catch_up():
     fleet.send_reports({key: replace(item, **catch_up_rates) for key, item in check_ins.items()})
     fleet.advance_time(0)
     assert fleet.scheduler.plan.rates == LinkRates(5e5, 15e5)
+
+
+def test_a_client_that_trains_half_of_its_steps_leaves_after_half_of_the_rounds():
+    fleet = ScheduledFleet(15)
+    ready = [InvitedClient(key, CheckIn(contributed_rounds=5), 0, 0, 0, 0) for key in ("a", "b")]
+    slow = InvitedClient("slow", CheckIn(contributed_rounds=3), 0, 0, 0, 0, step_share=0.5)
+    assert select_cohort(fleet.descriptor, [slow, *ready], {}, 5, (), 2) == (("a", "b"), {"slow"})

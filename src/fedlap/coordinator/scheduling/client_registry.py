@@ -40,6 +40,8 @@ class InvitedClient:
     task_end: float = math.inf
     idle_at: float = -math.inf
     """When it could start the first of its open rounds."""
+    step_share: float = 1.0
+    """The share of a round's steps that its processor can train between the median client's transfers."""
     capacity: float = 1.0
     """The share of the rounds that it can serve, from the first that a new invitation could fill."""
 

@@ -60,6 +60,14 @@ class Forecast:
         is_useful = seconds >= USEFUL_FIT * self._compute_seconds(span, self.idle_times)
         return np.where(is_useful, np.minimum(self._divide_seconds(span.plan.period_seconds, span), 1), 0.0)
 
+    def compute_step_shares(self, span: RoundSpan) -> Seconds:
+        """Return the share of its steps that each idle client would train with the median link."""
+        plan = span.plan
+        seconds = max(span.deadline - span.opened_at - plan.transfer_seconds, plan.compute_seconds)
+        return np.minimum(
+            seconds / (plan.train_seconds * self._times.train_seconds), np.ones(len(self.clients))
+        )
+
     def _divide_seconds(self, seconds: Seconds | float, span: RoundSpan) -> Seconds:
         """A client whose link leaves no time for a step has nothing to lose."""
         return np.asarray((seconds + 1e-9) / (self._compute_seconds(span) + 1e-9))

@@ -310,8 +310,9 @@ class Scheduler:
         if span := self._predict_next_span(opened_at):
             forecast = self._create_forecast(self.open_rounds)
             capacities = forecast.compute_capacities(span, delay_seconds).tolist()
-            for client, capacity in zip(forecast.clients, capacities, strict=True):
-                client.capacity = capacity
+            step_shares = forecast.compute_step_shares(span).tolist()
+            for client, *values in zip(forecast.clients, capacities, step_shares, strict=True):
+                client.capacity, client.step_share = values
             invitations.min_task_end = span.min_task_end + delay_seconds
 
     def _plan_refill(self, now: float) -> CohortChange:

@@ -24,6 +24,8 @@ _SATURATED_BUDGET_CUT = 0.8
 _FIT_TOLERANCE = 0.03
 # Below this fit a client ranks last, whatever its budget and the others' failures.
 _POOR_FIT = 0.5
+# An update costs the same bytes and privacy whatever its steps. So a tenure shrinks with step_share, to this.
+_MIN_TENURE_SHARE = 0.5
 _MAX_BUDGET_LEAD_ROUNDS = 4
 # The lead is budget that the last rounds cannot use, so it falls by one per this many of them.
 _ROUNDS_PER_LEAD_ROUND = 4
@@ -98,7 +100,8 @@ def select_cohort(
         if supply is not None:
             lead_rounds = (compute_budget_lead(job, number) - 1) * (client.client_id in member_ids)
             return False, -supply.get_affordable_count(client.report) - lead_rounds
-        return client.was_assigned, client.report.contributed_rounds
+        tenure_share = max(client.step_share, _MIN_TENURE_SHARE)
+        return client.was_assigned, client.report.contributed_rounds / tenure_share
 
     def is_eligible(client: InvitedClient) -> bool:
         return can_afford(job, client.report, range(number - (client.client_id in member_ids), number + 1))
