@@ -40,8 +40,7 @@ A ratio below 1 means that more clients train at once. Charging replacements to 
 Whole scenarios ran only on an overloaded machine, three at once, with a median commit of 1.0 to 1.2 s instead of about 0.2 s, and without the old scheduler beside them:
 `realistic` 1.62, `hard_fleet` 1.56 and `faults` 1.20, with slow processors at 0.20 in the first two. These runs neither show nor exclude a regression.
 
-**Open:** in the whole `short_tasks`, rounds 67 to 97 took 5.6 s with about 103 updates, although commits had recovered. The cause is unknown. The machine was still overloaded,
-but a catch-up also grows with the job and takes more of each task. Steps that a task's end cuts also enter the estimator's unmeasured delay.
+In the whole `short_tasks`, rounds 67 to 97 took 5.6 s with about 103 updates. [Later runs](scenario-goals.md) found the causes.
 
 ## A scarce fleet
 

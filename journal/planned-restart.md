@@ -55,7 +55,7 @@ Their delays went from 0.24, 0.24 and 0.26 periods to 0.46, 0 and 0.45. Most of 
 In a full run of `three_sites.toml`, three rounds counted 126 of 206, 160 of 229 and 105 of 210 received updates. Each had a change of leader just before its seal.
 Only the former leader knew what the lost aggregators held, so the new one saw no loss and sealed at once. In the third round nothing was lost at all: a restarted leader sealed
 after two of four aggregators had answered. An aggregator that has never answered a leader now counts as having lost any undelivered update of the rounds that this leader inherited.
-The cost is that, while an aggregator is dead and not drained, a failover also waits for members that are merely late.
+The cost is that, while an aggregator is dead and not drained, a failover also waits for members that are merely late. That wait was later [bounded](scenario-goals.md#waiting-for-lost-updates).
 
 ## An independent test
 

@@ -1,5 +1,57 @@
 # Why the small scenarios missed their goals
 
+**Problem.** The [forecast scheduler](availability.md) had been measured only on an overloaded machine, at ratios of 1.2 to 2.3.
+
+## Was it a regression?
+
+Mostly it was the machine. Every emulated phone decodes and hashes each patch of its catch-up, and `short_tasks` has about 80 new phones a round. It saturated six cores by round 19, and
+then fell apart as in the earlier run. On six cores that were 70% busy, `hard_fleet` measured 1.20 instead of 1.56. The other causes were found by listing, for single rounds, each member's training and upload.
+
+## Causes
+
+The figures of the fleet model are means of three or six seeds. Repeated means differ by about 0.005.
+
+| Symptom | Cause | Change | Gain by itself |
+|---|---|---|---|
+| In `three_sites`, about 20 of 260 members were late in each round, nearly all of them new | A new client scales the fleet's upload rate by its download rate. It measures that during its catch-up, and members just after a commit, when downloads were 2 to 4 times slower | The leader takes the ratio from members' first download rates | Not measured alone |
+| Its members idled for 17% of a period, and still sent every stripe | They subtracted a patch's transfer from the hidden time, but an install took 2.4 s instead of 0.7 s. The leader's feedback from lost steps could not help, because it assumed that they would send less | A client measures the time from an announcement to its install. The leader counts the replication in a commit, and opens a round at its announcement | Not measured alone |
+| Received updates were uploaded again | The query for the key holders' verdict went to the preferred aggregator, which after a restart was another one | It goes to the one that holds the update | Not measured alone |
+| `short_tasks` replaced members, with selection factors up to 1.9 | Its `min_updates` equals `clients_per_round`, and cohorts of 115 delivered 100 to 102 | Cohorts keep five standard deviations over `min_updates` | Model: the mean factor fell from 1.57 to 1.37 |
+| The same, in round 3 | Clients without a measurement got rounds that fitted their tasks only at the median's speed, and reserved no time for the encoding | A quarter of a period as their margin; the schedule's encoding time; half of the fleet's rate | Model: 1.30 in six seeds, and a longest round of 1.2 T instead of 2.3. `slow_link_share` of `hard_fleet` rose from 0.18 to 0.21 |
+| A commit of `faults` took 5 s after a partition | aiohttp restarts its read timer if a body ends while a paused connection resumes. The timer expires in the pool, and the next request fails at once. The follower then asked the partitioned peer | The client stops the timer at the end of each body | 4 s per occurrence, which was one failover in two of a small scenario |
+| Invited time was 21 s per update in a small `shared_fleet` | 5% of a cohort stood by, although rotation supplies spare clients in every round | Only a square-root margin remains | Model: 1.52 T to 1.47 T, for 0.01 of the ratio |
+| The same | The catch-up budget was credited at a commit, and a large fleet spent it within a second | Rotation invites in the last 0.3 periods before a client would be too late. A budget that one round leaves may be spent at any time | Model: 0.012 T. Its fleet is too small to spend the budget at once |
+| `hard_fleet` and `realistic` lost 0.04 and 0.02 to fairness | With 4-bit uploads a slow processor gains nothing from a skipped round | Its tenure shrinks with the share of a round that it can train | Model: 1.172 to 1.127 and 1.072 to 1.061. `slow_compute_share` fell from 0.20 to 0.16 and 0.19. Default uploads leave that share at 1 for most clients |
+
+Part of the fourth and fifth rows was the model's own fault: it planned a client's first round without the pace that a real client has after one step. It now also forgets estimates between windows, as the emulator does.
+
 ## Waiting for lost updates
 
-A new leader awaited lost updates for up to two periods, and in every large cohort some member is missing anyway. A partition at the seal of `three_sites` delayed its round by 1.4 periods.
+A new leader [awaited lost updates](planned-restart.md#a-leader-is-lost-with-its-site) for up to two periods, as long as any member was missing, and in a large cohort one always is.
+A partition at the seal of `three_sites` delayed its round by 1.4 periods: 3.6 s for the election, 4 s until the lost aggregators were dropped, 8 s for the resends, 5 s for members that had left, and a cold commit.
+The next round waited for 16 s more. Even without the needless waits, the delay would be 1.1 periods, for a quarter of one round's work.
+
+The wait now ends two thirds of a period after the deadline, and does not begin if the median resend would end later. Unknown losses count only while a round has fewer updates than usual.
+With default uploads every resend fits. With 4-bit uploads, a site that is lost at the seal costs its updates of that round.
+
+## Rejected
+
+| Option | Result in the model |
+|---|---|
+| Charge replacements to the catch-up budget | 0.02 T less invited time, and less coverage. Dropouts and ended windows cause most invitations |
+| Keep a slow member for a round in which it loses up to 10% of its steps | No change: a cohort needs all retained clients |
+| Replace only as many members as the missing updates need | Tasks shorter than a round never reached `min_updates`, and one replacement already exceeds the selection factor |
+| Plan slow clients with their preferred upload | `realistic` 1.083 with counted work 0.953, against 1.061 and 0.937 |
+| The square of the step share for the tenure | `hard_fleet` 1.115, with `slow_compute_share` 0.15 |
+| A step share that includes the client's own link | The same ratio, with `slow_link_share` 0.195 instead of 0.21 |
+
+Three options were rejected without a run:
+
+- **Storing rates between tasks.** A phone may be on another network, and its catch-up measures the present one.
+- **Replacing members that turn out to be absent.** It would gain 4% of the updates, but one that had seen its assignment would exceed the selection factor.
+- **A narrow first upload.** Seeded clients know no rate in round 1. `hard_fleet` needs 100 of its 130 full-width uploads, which takes 4 T, or 0.04 of its ratio. Fewer stripes would change the result of every short job.
+
+## Few chats
+
+With a median of 13 chats and a log-normal spread of 1, phones have a mean of 21. Rounds of 20 steps train 60% of those chats, but chats fill only 64% of the steps, which is a ratio of 1.56.
+A ratio of 1.3 needs a budget of at most 12 steps, which trains 46% of the chats. No common budget meets both, and a budget per phone would reveal its number of chats.
