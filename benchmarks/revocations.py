@@ -152,7 +152,7 @@ async def measure_revocations(
         ("key-holder", "revoke", "--directory", holders),
     ]
     if not options.permanent:
-        commands = [("issuer", "revoke", "--urgent", "--directory", nodes.directory)]
+        commands = [("issuer", "revoke", "--directory", nodes.directory)]
     for start in range(0, count := options.count, COMMAND_LENGTH):
         list_path.write_text("\n".join(f"client-{index}" for index in range(count)[start:][:COMMAND_LENGTH]))
         for arguments in commands:

@@ -22,6 +22,9 @@ So a token names a *generation*, the number of devices revoked so far. After a l
 and the leader drops the entries that it implies. The list still only grows in meaning, so its merge by union is unchanged. Retiring too early would only make clients renew.
 The last entries fill the gaps, because removing one from the front would change every later chunk.
 
+**Every revocation writes its entry.** At first only `--urgent` did, and otherwise the issuer just stopped the renewals. That phone trained on for up to 48 hours, and stayed in the planning sample for a week more.
+The `before:` entry cannot remove it from the sample, because it also covers every honest phone that was offline for a lifetime. The entries expire by themselves and 100,000 take 17 s, so the option is gone.
+
 The offline registry stays, since profiles do. So this change adds code and deletes almost none.
 
 ## History

@@ -23,7 +23,7 @@ from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import AccessProfile
 
 BOOTSTRAP_FILE_NAME = "fleet.toml"
-# Short, so that tokens and urgent revocations expire during a run.
+# Short, so that tokens and revocations expire during a run.
 LIFETIME_SECONDS = 30.0
 _KEY_FILE_NAME = "attestation-key.pem"
 _DEVICE_COUNT = 3
@@ -117,7 +117,7 @@ class EnrolledDevices:
             write_event(self._directories[1], DeviceRevoked(start_time, client_id, is_confirmed=False))
             while True:
                 with contextlib.suppress(UnavailableError):
-                    await issuers.revoke_devices(self._directories[0], [client_id], is_urgent=True)
+                    await issuers.revoke_devices(self._directories[0], [client_id])
                     break
                 await asyncio.sleep(0.5)
             write_event(self._directories[1], DeviceRevoked(time.time(), client_id, is_confirmed=True))

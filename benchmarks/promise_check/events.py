@@ -101,7 +101,7 @@ class TokenUsed(_Event, frozen=True):
 
 
 class DeviceRevoked(_Event, frozen=True):
-    """An urgent revocation started, or succeeded."""
+    """An issuer's revocation started, or succeeded."""
 
     client_id: str
     is_confirmed: bool

@@ -50,9 +50,10 @@ async def test_lost_disk_readmits_no_revoked_device(fleet):
     async with fleet.run_issuer():
         profile, *_ = [await fleet.enrol_device(name) for name in "ab"]
         await fleet.wait_for_enrolled_count(2)
+        assert len(await list_accepting_nodes(fleet.directory, profile)) == 2
         await issuers.revoke_devices(fleet.directory, ["a"])
         await fleet.wait_for_enrolled_count(1)
-        assert len(await list_accepting_nodes(fleet.directory, profile)) == 2
+        assert await list_accepting_nodes(fleet.directory, profile) == []
     shutil.rmtree(fleet.issuer_directory / "data")
     async with fleet.run_issuer():
         with pytest.raises(ForbiddenError, match="device a is revoked"):
@@ -67,7 +68,7 @@ async def test_lost_disk_readmits_no_revoked_device(fleet):
         await fleet.enrol_device("b")
 
 
-async def test_urgent_entries_leave_every_node_by_uptime_and_readmit_no_token(fleet, monkeypatch):
+async def test_device_entries_leave_every_node_by_uptime_and_readmit_no_token(fleet, monkeypatch):
     directory, get_true_time = fleet.directory, time.time
     copies = [
         get_node_directory(directory, name) / "data/revocations" for name in ("aggregator-1", "key-holder-1")
@@ -80,7 +81,7 @@ async def test_urgent_entries_leave_every_node_by_uptime_and_readmit_no_token(fl
         open_operator_client(directory / "operator.toml") as operator,
     ):
         start_time = time.monotonic()
-        await issuers.revoke_devices(directory, ["a"], is_urgent=True)
+        await issuers.revoke_devices(directory, ["a"])
         assert await list_accepting_nodes(directory, stolen) == []
         await operator.add_revocation("subject:permanent")
         with monkeypatch.context() as patch:

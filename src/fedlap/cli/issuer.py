@@ -161,18 +161,14 @@ def show_status(directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json:
 def revoke_devices(
     client_id: Annotated[str | None, typer.Argument(help="The device's client id.")] = None,
     devices: Annotated[Path | None, typer.Option(help="A file with one client id per line.")] = None,
-    urgent: Annotated[
-        bool, typer.Option("--urgent", help="Also refuse the tokens and credentials that they have now.")
-    ] = False,
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
-    """Stop the renewals of devices, permanently."""
+    """Refuse devices at once and permanently."""
     from fedlap.operations.enrolment import issuers
     from fedlap.operations.enrolment.client_lists import read_client_ids
 
     if (client_id is None) == (devices is None):
         raise typer.BadParameter("give either a CLIENT_ID or --devices FILE")
     client_ids = read_client_ids(devices) if devices else [str(client_id)]
-    status = asyncio.run(issuers.revoke_devices(directory, client_ids, is_urgent=urgent))
-    delay = f" Without --urgent, issued tokens last up to {status.lifetime_seconds / 3600:g} h longer."
-    typer.echo(f"Revoked {format_count(len(client_ids), 'device')}.{'' if urgent else delay}")
+    asyncio.run(issuers.revoke_devices(directory, client_ids))
+    typer.echo(f"Revoked {format_count(len(client_ids), 'device')}.")

@@ -139,10 +139,8 @@ async def get_issuer_status(directory: Path) -> api.IssuerStatus:
     return await _call_issuer(directory, "GET", api.STATUS_PATH)
 
 
-async def revoke_devices(
-    directory: Path, client_ids: Sequence[str], *, is_urgent: bool = False
-) -> api.IssuerStatus:
-    """Stop the renewals of `client_ids`. With `is_urgent`, all nodes also refuse their current tokens."""
+async def revoke_devices(directory: Path, client_ids: Sequence[str]) -> api.IssuerStatus:
+    """Stop the renewals of `client_ids`, and make the nodes refuse their current tokens."""
     await asyncio.to_thread(_record_revoked_ids, directory, client_ids)
     try:
         status = await get_issuer_status(directory)
@@ -154,12 +152,11 @@ async def revoke_devices(
             f"the issuer did not answer, so repeat the command. Until then it renews the devices, unless it "
             f"starts from a new copy of {find_issuer_directory(directory)}: {error}"
         ) from error
-    if is_urgent:
-        generation = _load_credentials(directory).get_generation_id(status.revoked_count)
-        entries = [create_device_entry(client_id, generation) for client_id in client_ids]
-        for party in provisioning.load_parties(provisioning.get_issuer_owner(directory)).values():
-            async with open_operator_client(party.directory / provisioning.OPERATOR_PROFILE_NAME) as client:
-                await client.send_revocations(entries)
+    generation = _load_credentials(directory).get_generation_id(status.revoked_count)
+    entries = [create_device_entry(client_id, generation) for client_id in client_ids]
+    for party in provisioning.load_parties(provisioning.get_issuer_owner(directory)).values():
+        async with open_operator_client(party.directory / provisioning.OPERATOR_PROFILE_NAME) as client:
+            await client.send_revocations(entries)
     return status
 
 
