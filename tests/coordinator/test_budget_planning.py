@@ -15,6 +15,7 @@ from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.api.planning_inputs import explain_lost_budget, fetch_policy
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.scheduling.scheduler import Scheduler
@@ -191,6 +192,25 @@ async def test_the_costs_of_one_locale_limit_no_job_of_another(policy, cost_sour
         with pytest.raises(InvalidInputError, match="only 0 of fleet_size = 2"):
             await planner.plan_job("second", origin, **german)
         assert_budget_is_filled(compute_cost(await planner.plan_job("second", origin, **english)))
+
+
+@pytest.mark.parametrize("has_ended_job", [False, True])
+async def test_running_jobs_on_disjoint_clients_each_reserve_only_their_own_budgets(has_ended_job):
+    async with run_planner(TOTAL_POLICY, enrolled_count=4) as planner:
+        for locale, indexes in (("de", range(2)), ("en", range(2, 4))):
+            planner.record_check_ins(indexes, CheckIn(attributes={"locale": locale}))
+        german, english = ({"privacy_epsilon": 4.0, "eligibility": {"locale": key}} for key in ("de", "en"))
+        if has_ended_job:
+            await planner.run_job("german", **german)
+        else:
+            planner.record_job(await planner.plan_job("german", **german), "running")
+        (after_one_job,) = (await fetch_budgets(planner)).remaining
+        planner.record_job(await planner.plan_job("english", **english), "running")
+        (after_both_jobs,) = (await fetch_budgets(planner)).remaining
+    assert (after_one_job.charged_count, after_one_job.median_epsilon) == (2, 8.0)
+    assert after_both_jobs.charged_count == 4
+    expected = pytest.approx(after_one_job.min_epsilon, abs=0.02)
+    assert after_both_jobs.min_epsilon == expected and after_both_jobs.median_epsilon == expected
 
 
 async def test_cohort_of_a_queued_origin_can_pay_for_every_round_of_its_continuation():

@@ -3,7 +3,6 @@
 import msgspec
 
 from fedlap.protocol.periods import PeriodLength
-from fedlap.protocol.wording import format_count
 
 BUDGETS_PATH = "/operator/v1/budgets"  # GET ?period=NAME&period=NAME -> Budgets
 
@@ -32,13 +31,9 @@ class Budgets(msgspec.Struct, frozen=True):
         if self.total_epsilon is None:
             return "The policy has no total limit: each job and its continuations have their own budget."
         unit = f" for the chats of each {self.budget_period}" if self.budget_period else ""
-        text = (
-            f"Each of {format_count(self.client_count, 'client')} has epsilon {self.total_epsilon:g}{unit}."
-        )
+        text = f"A client has epsilon {self.total_epsilon:g}{unit}. Enrolled clients: {self.client_count:,}."
         if self.cumulative_epsilon:
-            text += (
-                f" Over all jobs and periods, a client's epsilon is at most {self.cumulative_epsilon:.2f}."
-            )
+            text += f" Over all jobs so far, a client's epsilon is at most {self.cumulative_epsilon:.2f}."
         return text
 
     def create_table(self) -> list[list[str]]:

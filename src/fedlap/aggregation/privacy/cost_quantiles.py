@@ -1,6 +1,8 @@
 """What a fleet's clients have spent of their privacy budgets, ranked from the highest cost."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
+from itertools import accumulate, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +26,16 @@ def scale_ranks(quantiles: CostQuantiles, factor: float) -> CostQuantiles:
     """Return the same distribution for `factor` times as many clients."""
     costs = {round(factor * item.last_rank): item.cost for item in reversed(quantiles)}
     return tuple(CostQuantile(rank, cost) for rank, cost in sorted(costs.items()) if rank)
+
+
+def merge_groups(groups: Iterable[CostQuantiles]) -> CostQuantiles:
+    """Return the distribution of all clients of `groups`, which share none."""
+    counts: Counter[float] = Counter()
+    for quantiles in groups:
+        for earlier, item in pairwise((CostQuantile(0, 0.0), *quantiles)):
+            counts[item.cost] += item.last_rank - earlier.last_rank
+    costs = sorted(counts, reverse=True)
+    return tuple(map(CostQuantile, accumulate(counts[cost] for cost in costs), costs))
 
 
 def get_costs(quantiles: CostQuantiles, ranks: NDArray[np.int64]) -> NDArray[np.float64]:

@@ -2,8 +2,9 @@
 
 import asyncio
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients
@@ -15,14 +16,13 @@ from fedlap.aggregation.privacy.available_budget import (
     predict_costs,
     summarise_reports,
 )
-from fedlap.aggregation.privacy.cost_quantiles import scale_ranks
+from fedlap.aggregation.privacy.cost_quantiles import combine_costs, merge_groups, scale_ranks
 from fedlap.coordinator.api.origin_coverage import find_ledger_entries
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.eligibility import Condition
 from fedlap.protocol.fleet_messages import EligibleClients
-from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply, RecordedCosts
+from fedlap.protocol.key_holder_messages import CostQuantiles, FleetCosts, PolicyReply, RecordedCosts
 from fedlap.protocol.periods import BudgetScope, Periods
 
 
@@ -35,6 +35,14 @@ async def fetch_eligible_clients(
     return count_eligible_clients(sample, eligibility, enrolled_count, by)
 
 
+def _group_clients(client_ids: Iterable[str], eligible_ids: Sequence[set[str]]) -> list[set[str]]:
+    """Return the groups of `client_ids` that are in the same sets of `eligible_ids`."""
+    groups: dict[tuple[bool, ...], set[str]] = {}
+    for client_id in client_ids:
+        groups.setdefault(tuple(client_id in ids for ids in eligible_ids), set()).add(client_id)
+    return list(groups.values())
+
+
 async def fetch_policy(
     leader: Leader,
     account: str | None,
@@ -42,11 +50,15 @@ async def fetch_policy(
     eligibility: Mapping[str, Condition] | None = None,
     periods: Periods = (),
     resumed_id: str | None = None,
+    *,
+    splits_fleet: bool = False,
 ) -> PolicyReply:
     """Return the key holders' reply with the costs and the clients that limit a new job in `account`.
 
     With `eligibility` it describes only the eligible clients, at the lower end of their count's interval.
     The jobs that await `resumed_id` reserve nothing, because they spend after it.
+    Reservations fall on the clients that have paid most. With `splits_fleet` they do so only within each
+    group of clients that are eligible for the same jobs, which costs one request to the key holders per group.
     """
     key_holders = leader.key_holders
     reply, costs, recorded = await key_holders.get_policy(), FleetCosts(), RecordedCosts()
@@ -70,24 +82,45 @@ async def fetch_policy(
             clients.min_count / max(clients.count, 1),
         )
 
-    def compute_overlap(job: JobDescriptor) -> float:
-        other_ids = sample.list_eligible_ids(job.spec.eligibility) if client_ids else set()
-        return len(other_ids.intersection(client_ids or ())) / len(other_ids) if other_ids else 1.0
+    eligible_ids = [
+        sample.list_eligible_ids(job.spec.eligibility) if client_ids or splits_fleet else set()
+        for job, _ in reserving_jobs
+    ]
 
-    usages = [JobUsage(item, job.latest_version, compute_overlap(item)) for job, item in reserving_jobs]
+    async def predict_group_costs(
+        account: str | None, group_ids: set[str] | None, quantiles: CostQuantiles
+    ) -> CostQuantiles:
+        """`quantiles` are the recorded costs of the sampled `group_ids`, or with None of all clients."""
+        total_epsilon = reply.policy.total_epsilon
+        usages = [
+            JobUsage(item, job.latest_version, len(ids & group_ids) / len(ids) if ids and group_ids else 1.0)
+            for (job, item), ids in zip(reserving_jobs, eligible_ids, strict=True)
+        ]
+        reported = summarise_reports(sample, account, total_epsilon, group_ids, periods)
+        paid = [quantiles, *(scale_ranks(item, scale) for item in reported)]
+        return await asyncio.to_thread(predict_costs, paid, usages, account, total_epsilon)
+
+    async def fetch_recorded_costs(account: str | None, group_ids: set[str] | None) -> RecordedCosts:
+        costs = await key_holders.get_costs(account, group_ids, periods)
+        weight = 1 if group_ids is None else scale * sample.present.weight
+        return replace(costs, quantiles=scale_ranks(costs.quantiles, weight))
 
     async def predict_account_costs(account: str | None) -> RecordedCosts:
         nonlocal recorded
-        recorded = await key_holders.get_costs(account, client_ids, periods)
-        total_epsilon = reply.policy.total_epsilon
-        if client_ids is not None:
-            recorded = replace(
-                recorded, quantiles=scale_ranks(recorded.quantiles, scale * sample.present.weight)
+        recorded = await fetch_recorded_costs(account, client_ids)
+        groups = _group_clients(sample.present.values, eligible_ids) if splits_fleet else []
+        if len(groups) < 2:
+            return replace(
+                recorded, quantiles=await predict_group_costs(account, client_ids, recorded.quantiles)
             )
-        reported = summarise_reports(sample, account, total_epsilon, client_ids, periods)
-        paid = [recorded.quantiles, *(scale_ranks(item, scale) for item in reported)]
-        quantiles = await asyncio.to_thread(predict_costs, paid, usages, account, total_epsilon)
-        return replace(recorded, quantiles=quantiles)
+        parts = [
+            await predict_group_costs(account, ids, (await fetch_recorded_costs(account, ids)).quantiles)
+            for ids in groups
+        ]
+        # The sample can miss the clients that have paid most.
+        return replace(
+            recorded, quantiles=combine_costs(np.maximum, [recorded.quantiles, merge_groups(parts)])
+        )
 
     if account is not None:
         costs = replace(costs, account_costs=await predict_account_costs(account))
