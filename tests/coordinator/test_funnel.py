@@ -50,7 +50,7 @@ def test_the_status_shows_refusals_as_plain_text_and_explains_unreleased_stripes
     )
     assert "1 client cannot load the model: other" in format_status(status)
     assert "2 clients cannot load the model: no \\x1b[2Jmodel" in format_status(status)
-    assert "release only 25% of the trained values" in format_status(status)
+    assert "unmask only 25% of the trained values" in format_status(status)
     assert format_status(status).endswith(" 25%  -")
     assert "privacy noise" not in format_status(status)
     assert "Evaluation: no check" in format_status(replace(status, quality=JobQuality(limitation="no check")))

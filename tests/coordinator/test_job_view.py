@@ -164,7 +164,7 @@ def test_privacy_names_a_guarantee_only_if_the_job_has_one():
     statements = [PLAIN_PRIVACY, "No formal guarantee.", "Privacy per client: epsilon 4, delta 1e-06."]
     jobs = [replace(create_job([], privacy_epsilon=1), privacy=statement) for statement in statements]
     headlines = [get_answers(job)["privacy"].headline for job in jobs]
-    assert headlines == ["Not masked", "Masked, no formal guarantee", "Masked, ε = 4"]
+    assert headlines == ["Not masked", "Masked, but not a private job", "Masked, ε = 4"]
     answer = get_answers(replace(jobs[2], privacy=f"{statements[2]} {OPERATOR_KEYS_WARNING}"))["privacy"]
     assert answer.headline == "Masked, but the operator holds the keys"
 

@@ -311,7 +311,7 @@ async def test_job_that_a_retired_identity_key_certified_is_refused(holders, mon
 
 
 async def test_release_that_skips_a_round_is_refused(holders):
-    with pytest.raises(ConflictError, match="next round to release is 1"):
+    with pytest.raises(ConflictError, match="next round to unmask is 1"):
         await holders.release_round(await holders.accept_updates(4, 2), 2)
 
 

@@ -12,7 +12,7 @@ from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.operator_messages import JobStatus, LossDetail, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
 
-_ROUND_HEADER = "round  block  updates  refused  diverged    train loss  patch MB  released  held-out"
+_ROUND_HEADER = "round  block  updates  refused  diverged    train loss  patch MB  unmasked  held-out"
 _RECENT_ROUND_COUNT = 10
 
 
@@ -143,7 +143,7 @@ def format_status(status: JobStatus) -> str:
     shares = [item.released_share or 1.0 for item in status.history[-_RECENT_ROUND_COUNT:]]
     if shares and (share := statistics.median(shares)) < 1:
         lines.append(
-            f"Recent rounds release only {share:.0%} of the trained values: slow links send fewer, and each "
+            f"Recent rounds unmask only {share:.0%} of the trained values: slow links send fewer, and each "
             "needs the minimum sum size. Raise clients_per_round, or lower upload_bits."
         )
     if status.history and status.spec.kind == "training":

@@ -41,7 +41,7 @@ def format_funnel(funnel: Funnel) -> str:
     lines = [f"Job {funnel.job_id} at version {funnel.latest_version}", format_table(rows)]
     if enrolled.is_estimate:
         lines.append("~ marks an estimate.")
-    if not values:
+    if not values and enrolled.count:
         lines.append(f"No client reports {funnel.by}. Attributes: {', '.join(funnel.attribute_names)}.")
     return "\n".join(lines)
 

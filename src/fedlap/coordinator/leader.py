@@ -245,7 +245,7 @@ def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:
 def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     if job.phase == "paused" and job.divergence_reason:
         advice = (
-            "cancel the job, lower learning_rate (with noise, server_learning_rate), "
+            "cancel the job, lower learning_rate (in a private job, server_learning_rate), "
             "and submit again --from the last good version"
         )
         return "diverged", f"{job.divergence_reason}; {advice}"

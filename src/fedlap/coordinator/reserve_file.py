@@ -35,7 +35,7 @@ def release_reserve_if_needed(config: NodeConfig) -> None:
     with contextlib.suppress(FedlapError, OSError):
         store = BlobStore(directory / state_files.BLOB_DIRECTORY_NAME)
         if list_expired_ids(read_state(state_files.read_record(directory), store), config.retained_job_count):
-            logger.warning("the disk is full, so its reserve is released for the expiry of jobs")
+            logger.warning("the disk is full, so its reserve is freed for the expiry of jobs")
             (directory / FILE_NAME).unlink(missing_ok=True)
 
 

@@ -100,7 +100,7 @@ class KeyHolder:
             lambda: len(self._state.jobs)
         )
         Gauge(
-            "fedlap_key_holder_released_round", "Highest released round of those jobs.", registry=node.metrics
+            "fedlap_key_holder_released_round", "Highest unmasked round of those jobs.", registry=node.metrics
         ).set_function(lambda: max((job.released_round for job in self._state.jobs.values()), default=0))
 
     async def run(self) -> None:

@@ -99,7 +99,7 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
         draw_secrets: Mapping[int, bytes],
     ) -> "JobKeyRecord":
         if round_number <= self.released_round:
-            raise ConflictError(f"round {self.released_round} of job {self.job_id} is already released")
+            raise ConflictError(f"round {self.released_round} of job {self.job_id} is already unmasked")
         rounds = {number: record for number, record in self.rounds.items() if number > round_number}
         rounds[round_number] = replace(self.rounds[round_number], release=release)
         first_round = round_number - len(descriptor.layout.blocks)

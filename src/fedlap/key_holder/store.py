@@ -198,7 +198,7 @@ class KeyHolderStore:
         round_number = request.round.round
         if round_number != job.released_round + 1:
             # The record has lost releases, and with them the clients' costs and the noise to cancel.
-            raise ConflictError(f"the next round to release is {job.released_round + 1}, not {round_number}")
+            raise ConflictError(f"the next round to unmask is {job.released_round + 1}, not {round_number}")
         if round_number not in job.rounds:
             raise ConflictError(f"the key holders have accepted no update of round {round_number}")
         ledger = await self._load_ledger(job, round_number)
@@ -231,7 +231,7 @@ class KeyHolderStore:
         """Return once the release is durable. This call may overlap any other."""
         if (record := job.rounds.get(round_number)) is None or record.release is None:
             await self.confirm_state()
-            raise ConflictError(f"the latest released round is {job.released_round}, not {round_number}")
+            raise ConflictError(f"the latest unmasked round is {job.released_round}, not {round_number}")
         durable_job = self.durable_state.find_job(job.descriptor_digest or "")
         if durable_job is None or durable_job.released_round < round_number:
             await self.flush_state()

@@ -188,7 +188,7 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_guarantee(self) -> FormalGuarantee:
         if (guarantee := self.guarantee) is None:
-            raise InvalidInputError(f"job {self.job_id} has no privacy guarantee")
+            raise InvalidInputError(f"job {self.job_id} is not a private job")
         return guarantee
 
     @property

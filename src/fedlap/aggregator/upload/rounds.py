@@ -40,7 +40,7 @@ _REFUSAL_MESSAGES = {
     "envelope": "the key holders cannot open the envelope, or do not accept its credential",
     "values": "the update failed the key holders' range check",
     "repeated": "the key holders have checked this envelope with another update, or too many of this client",
-    "budget": "the client has taken part in as many rounds as the job's privacy guarantee permits",
+    "budget": "the client has taken part in as many rounds as its privacy budget permits",
 }
 
 logger = logging.getLogger(__name__)

@@ -206,7 +206,7 @@ class Sealer:
                 await self._handle_refusal(attempt, reference, selection)
                 raise
         await self._store.update_job(chain.descriptor.job_id, pause_for_lost_key)
-        raise ConflictError(f"the key holders have released round {reference.round} for other coordinators")
+        raise ConflictError(f"the key holders have unmasked round {reference.round} for other coordinators")
 
     async def _handle_refusal(
         self, attempt: SealAttempt, reference: RoundReference, selection: Sequence[Contribution]

@@ -183,7 +183,7 @@ def _describe_privacy(job: JobStatus) -> Answer:
         return Answer("Masked, but the operator holds the keys", job.privacy, "warning")
     # The policy and the job's origin decide the guarantee too, so only the statement has it.
     if (match := re.search(r"epsilon (\S+), delta", job.privacy)) is None:
-        return Answer("Masked, no formal guarantee", job.privacy)
+        return Answer("Masked, but not a private job", job.privacy)
     return Answer(
         f"Masked, ε = {match[1]}",
         job.privacy,
