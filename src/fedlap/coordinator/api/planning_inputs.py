@@ -58,7 +58,7 @@ async def fetch_policy(
     With `eligibility` it describes only the eligible clients, at the lower end of their count's interval.
     The jobs that await `resumed_id` reserve nothing, because they spend after it.
     Reservations fall on the clients that have paid most. With `splits_fleet` they do so only within each
-    group of clients that are eligible for the same jobs, which costs one request to the key holders per group.
+    group of clients that are eligible for the same jobs, at one request to the key holders per group.
     """
     key_holders = leader.key_holders
     reply, costs, recorded = await key_holders.get_policy(), FleetCosts(), RecordedCosts()
