@@ -71,7 +71,7 @@ and, where a name left doubt, their text. They were not run against 0.1.0 in thi
 | An expired job's ticket gets 503 | `coordinator/test_service.py`: `the_ticket_of_an_expired_job_is_refused_for_good` |
 | `cluster drain` hangs in a pause | `coordinator/test_eviction.py`: `a_later_leader_reports_a_dead_aggregator_until_it_is_drained_while_the_job_is_paused` |
 | A cancelled job is not announced | `aggregator/test_check_ins.py`: `a_cancelled_job_is_announced_as_finished_and_a_paused_one_is_not` |
-| The contributor list is undocumented | None. [formats.md](../docs/formats.md#contributor-list) has it |
+| The contributor list is undocumented | None. [The aggregation page](../src/fedlap/aggregation/README.md#contributor-list) has it |
 | A slow clock fails on a new certificate | `operations/test_provisioning.py`: `new_certificates_are_valid_for_a_clock_that_is_a_month_slow` |
 | A false resync on joining | `client/test_machine.py`: `blobs_that_a_load_is_reading_outlive_later_versions` |
 | Emoji under cp1252 | `training/test_job_commands.py`: `text_outside_the_terminals_encoding_is_escaped` |

@@ -1,4 +1,4 @@
-// The patch decoder (docs/formats.md, "Patch", and docs/patch-coding.md).
+// The patch decoder (src/fedlap/codec/README.md).
 
 import { getMantissaBits } from "./floats.mjs";
 import { listTrainedIndices, STRIPE_COUNT } from "./stripes.mjs";

@@ -1,4 +1,4 @@
-"""docs/formats.md and patch-coding.md in plain Python: the kernels' oracle. It imports no fedlap code."""
+"""The documented formats and arithmetic in plain Python: the kernels' oracle. It imports no fedlap code."""
 
 import math
 import struct

@@ -1,4 +1,4 @@
-"""Symbols and state tables of the patch's entropy coder, tabled ANS. See docs/patch-coding.md."""
+"""Symbols and state tables of the patch's entropy coder, tabled ANS. See README.md."""
 
 from typing import Any
 

@@ -1,4 +1,4 @@
-"""Kernels that code a change of 16-bit floats at full precision. See docs/patch-coding.md."""
+"""Kernels that code a change of 16-bit floats at full precision. See README.md."""
 
 from typing import Any
 

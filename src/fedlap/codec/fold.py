@@ -1,4 +1,4 @@
-"""Exact weighted sums of updates in int64 fixed point. See docs/formats.md for the arithmetic."""
+"""Exact weighted sums of updates in int64 fixed point. See ../aggregation/README.md."""
 
 import math
 from collections.abc import Sequence

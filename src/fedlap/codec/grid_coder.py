@@ -1,7 +1,7 @@
 """Kernels that code a change to values on a grid: masks of the changed values, then their steps.
 
 Most values keep their grid index, so one symbol covers four.
-See docs/patch-coding.md and journal/grid-coder.md.
+See README.md and journal/grid-coder.md.
 """
 
 from typing import Any

@@ -1,6 +1,6 @@
 """The float32 master copy of a block's trained values: its first values, and the step of a round.
 
-Arrays hold the trained values of a range of the block, in block order. See docs/formats.md.
+Arrays hold the trained values of a range of the block, in block order. See ../aggregation/README.md.
 """
 
 import numpy as np

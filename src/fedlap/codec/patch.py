@@ -1,4 +1,4 @@
-"""The lossless patch between two revisions of a block: a header and framed chunks. See docs/formats.md."""
+"""The lossless patch between two revisions of a block: a header and framed chunks. See README.md."""
 
 import itertools
 import math

@@ -1,4 +1,4 @@
-"""The patch that holds every trained value of a revision, and needs no earlier one. See docs/formats.md."""
+"""The patch that holds every trained value of a revision, and needs no earlier one. See README.md."""
 
 from collections.abc import Iterable, Iterator
 from typing import BinaryIO

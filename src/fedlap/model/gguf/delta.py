@@ -1,4 +1,4 @@
-"""The delta that turns a base GGUF file into an exported one. See docs/formats.md."""
+"""The delta that turns a base GGUF file into an exported one. See ../README.md."""
 
 import gzip
 import hashlib

@@ -1,4 +1,4 @@
-"""The figures of report.json. glossary.py and docs/simulation.md define the keys."""
+"""The figures of report.json. glossary.py and ../README.md define the keys."""
 
 import statistics
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""The definitions that report.html shows. docs/simulation.md has the exact ones of report.json."""
+"""The definitions that report.html shows. ../README.md has the exact ones of report.json."""
 
 TERMS = {
     "round": "A cohort of clients trains one block of the model, and the mean update becomes a new version.",

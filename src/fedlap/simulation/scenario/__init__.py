@@ -1,4 +1,4 @@
-"""Scenario files: their tables, defaults and `--set` overrides. docs/simulation.md lists the keys."""
+"""Scenario files: their tables, defaults and `--set` overrides. ../README.md lists the keys."""
 
 import importlib.metadata
 import math
