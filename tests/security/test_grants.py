@@ -129,8 +129,8 @@ def test_rotation_of_the_token_key_says_what_still_opens_the_key_holders(tmp_pat
 
 
 def read_theft_procedure(title):
-    runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
-    return runbook.partition(f"- **{title}")[2].partition("\n- **")[0]
+    page = (Path(__file__).parents[2] / "src/fedlap/security/README.md").read_text()
+    return page.partition(f"- **{title}")[2].partition("\n- **")[0]
 
 
 async def test_procedure_for_a_stolen_key_holder_ends_the_tokens_that_it_has_seen(tmp_path):
