@@ -26,7 +26,7 @@ Exports store the sentence, and `verify` compares it, so jobs of earlier formats
 
 ## After the norms, and with more tokens
 
-The constants were fitted before [a norm per update](update-norms.md). I checked them against seven later [rehearsals](hours-to-quality.md), each with six or eight trained clients.
+The constants were fitted before [a norm per update](update-norms.md). I checked them against seven later [rehearsals](rehearsal.md), each with six or eight trained clients.
 They held, but the rule ignored `batch_size`. It now multiplies the steps by its root, as `local_steps` already counted: half of that exponent is the longer update, and half its better alignment.
 
 | Job | Final loss | Predicted before | Now |
