@@ -42,6 +42,12 @@ def test_the_period_follows_transfers_that_cannot_be_hidden(overlap, expected_ra
     assert "limited by transfers" in plan.reasons[0]
 
 
+def test_standby_clients_do_not_shrink_the_cohort_of_an_uneven_fleet():
+    fleet = create_fleet(np.exp(np.random.default_rng(1).normal(0, 0.25, 500)), 0.02, 0.1, 0.85)
+    fleet = dataclasses.replace(fleet, has_standby_clients=True)
+    assert plan_round(create_job(clients_per_round=2000)[0], fleet).cohort_size == 2600
+
+
 def test_an_uneven_fleet_trades_few_steps_for_the_period():
     train_seconds = np.exp(np.random.default_rng(1).normal(0, 0.25, 500))
     plan = plan_round(create_job(clients_per_round=2000)[0], create_fleet(train_seconds, delivery_share=0.9))

@@ -162,10 +162,10 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         min(math.ceil(_MIN_SELECTION_FACTOR * required_count), job.max_cohort_size),
         _find_cohort_size(job, job.min_updates, fleet.delivery_share, _MIN_UPDATES_DEVIATION_COUNT),
     )
+    # Standby clients do not suffice for every slow one, so the size assumes that none skips a round.
+    shares = -np.sort(-np.clip(compute_seconds / fleet.train_seconds, 0, 1) * link_shares)[index]
     safe_works = {
-        size: _compute_counted_work(
-            job, step_shares[index], size, fleet.delivery_share, _COHORT_DEVIATION_COUNT
-        )
+        size: _compute_counted_work(job, shares, size, fleet.delivery_share, _COHORT_DEVIATION_COUNT)
         for size in np.linspace(min_size, job.max_cohort_size, 11).round().astype(int).tolist()
     }
     min_work = safe_works[job.max_cohort_size] - _WORK_TOLERANCE
