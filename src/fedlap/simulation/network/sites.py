@@ -57,7 +57,9 @@ def connect_sites(
             raise FedlapError("cluster.sites needs access to /dev/net/tun")
         commands += [f"link set {name} addrgenmode none txqueuelen 10000" for name in names]
         commands += [f"link set {name} up" for name in names]
-        commands.append(f"rule add priority {_FIRST_RULE_PRIORITY} iif {names[0]} table main")
+        # A relay's address is local. Without that table, its packets would be delayed until their TTL ends.
+        for table in ("local", "main"):
+            commands.append(f"rule add priority {_FIRST_RULE_PRIORITY} iif {names[0]} table {table}")
     for source, site in enumerate(sites):
         server_table, phone_table = (_FIRST_RULE_PRIORITY + 2 * source + offset for offset in (1, 2))
         commands += [f"rule add priority {server_table} from {x} table {server_table}" for x in site.servers]
