@@ -2,6 +2,8 @@
 
 import os
 import socket
+import subprocess
+import sys
 
 import pytest
 
@@ -12,10 +14,12 @@ from fedlap.simulation.run import run_simulation
 from fedlap.simulation.scenario import load_scenario
 from tests.support.scenarios import format_fault, write_scenario
 
-
-@pytest.mark.skipif(
+needs_namespaces = pytest.mark.skipif(
     not (is_isolation_permitted() and os.access("/dev/net/tun", os.W_OK)), reason="needs namespaces and TUN"
 )
+
+
+@needs_namespaces
 def test_a_job_survives_the_partition_of_its_leader_s_site(tmp_path):
     path = write_scenario(tmp_path, format_fault(2, "seal", "partition", "site", 12))
     cluster = "cluster={aggregators=3,sites=3,site_round_trip_ms=40,site_mbit_s=50}"
@@ -33,3 +37,30 @@ def test_server_host_that_is_nearer_than_its_site_is_refused():
         require_round_trip(*listener.getsockname(), 0)
         with pytest.raises(FedlapError, match="site_round_trip_ms is 10000"):
             require_round_trip(*listener.getsockname(), 10_000)
+
+
+CONNECT_TO_REMOTE_RELAY = """
+import contextlib, ipaddress, socket, subprocess, sys
+from fedlap.simulation.network.namespaces import Router
+from fedlap.simulation.network.sites import SiteAddresses, connect_sites
+
+with contextlib.ExitStack() as stack:
+    router = Router(stack)
+    router.add_local_addresses(["198.19.0.1", "198.19.0.2"])
+    sites = [SiteAddresses([f"198.19.0.{index + 1}"], f"{240 + index}.0.0.0/8") for index in range(2)]
+    connect_sites(stack, sites, 200, 0)
+    phones = router.create_namespace(0, ipaddress.IPv4Network("240.0.0.0/24"))
+    stack.enter_context(socket.create_server(("198.19.0.2", 7000)))
+    connect = (
+        "import socket, time; start = time.monotonic();"
+        "socket.create_connection(('198.19.0.2', 7000), 10, ('240.0.0.5', 0));"
+        "print(time.monotonic() - start)"
+    )
+    subprocess.run([*phones.command_prefix, sys.executable, "-c", connect], check=True)
+"""
+
+
+@needs_namespaces
+def test_a_phone_on_a_fleet_host_reaches_the_relay_of_another_site_with_the_delay():
+    command = ["unshare", "--map-root-user", "--net", sys.executable, "-c", CONNECT_TO_REMOTE_RELAY]
+    assert float(subprocess.check_output(command)) >= 0.2
