@@ -251,7 +251,7 @@ def add_key_holders(
         raise typer.BadParameter("with --grant, the key holders choose their own addresses and policy")
     else:
         setup.connect_key_holders(cluster, grant)
-    typer.echo(f"{REDEPLOY_INSTRUCTION}\nEnrol existing clients with `fedlap key-holder enrol`.")
+    typer.echo(f"{REDEPLOY_INSTRUCTION}\nIf these key holders are new, they must enrol the clients.")
 
 
 @app.command("drain")

@@ -21,9 +21,8 @@ ResultT = TypeVar("ResultT")
 DEFAULT_CLUSTER_DIRECTORY = Path("cluster")
 DEFAULT_PROFILE_PATH = DEFAULT_CLUSTER_DIRECTORY / "operator.toml"
 REDEPLOY_INSTRUCTION = (
-    "Copy each node's directory to its host and restart the nodes one at a time, "
-    "waiting for `fedlap cluster status` to succeed in between, "
-    "or to show the node again with no other problem than before the first restart."
+    "Copy each node's directory to its host. Restart running nodes one at a time, and after each wait "
+    "until `fedlap cluster status` shows it again, with no new problem."
 )
 
 ClusterOption = Annotated[

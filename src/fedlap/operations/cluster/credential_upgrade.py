@@ -24,7 +24,7 @@ def list_credential_changes(directory: Path) -> list[str]:
     ]
     paths += [*directory.glob("authority.toml"), *directory.glob("key-holders/authority.toml")]
     outdated_paths = (path for path in paths if path.exists() and not has_current_format(path))
-    return [f"{path}: convert to machine ids" for path in outdated_paths]
+    return [f"{path}: convert to this release's format" for path in outdated_paths]
 
 
 def upgrade_credentials(directory: Path) -> list[str]:
