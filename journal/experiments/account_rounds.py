@@ -126,7 +126,7 @@ def print_summary(directory, run_history, origin):
     for fault in report["faults"]:
         print(f"fault at {fault_times[fault['index']]:.0f} s: delay {fault['max_delay_periods']}", end="; ")
     print(str(report["errors"])[:200])
-    for record in run_history.get_records(JobSubmitted):
+    for record in (item for item in run_history.get_records(JobSubmitted) if item.job_id != JOB_ID):
         history, job = run_history.select_records("job_id", record.job_id), report["jobs"][record.job_id]
         times = [item.start_time for item in history.get_records(records.InvitationEnded)]
         assignments = history.get_records(records.AssignmentReceived)
