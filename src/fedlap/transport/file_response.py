@@ -8,6 +8,7 @@ from aiohttp import ETag, web
 
 from fedlap.protocol.errors import NotFoundError
 from fedlap.transport.tls.connection import get_connection
+from fedlap.transport.tls.session import RECORD_SIZE_BYTES
 from fedlap.transport.tls.transfers import FileTransmission
 
 
@@ -25,29 +26,31 @@ async def send_file(
         raise NotFoundError(f"blob {etag} does not exist") from None
     with file:
         size_bytes = os.fstat(file.fileno()).st_size
-        response = web.StreamResponse(
-            headers={
-                "Content-Type": "application/octet-stream",
-                "ETag": f'"{etag}"',
-                "Accept-Ranges": "bytes",
-                # Without "public", a shared cache stores no reply to a request with Authorization.
-                "Cache-Control": "max-age=31536000, immutable",
-                **(headers or {}),
-            }
-        )
+        headers = {
+            "Content-Type": "application/octet-stream",
+            "ETag": f'"{etag}"',
+            "Accept-Ranges": "bytes",
+            # Without "public", a shared cache stores no reply to a request with Authorization.
+            "Cache-Control": "max-age=31536000, immutable",
+            **(headers or {}),
+        }
         if request.if_match and not any(
             _matches_etag(tag, etag) and not tag.is_weak for tag in request.if_match
         ):
             return web.Response(status=412)
         if any(_matches_etag(tag, etag) for tag in request.if_none_match or ()):
-            return web.Response(status=304, headers=response.headers)
-        start, stop = 0, size_bytes
+            return web.Response(status=304, headers=headers)
+        start, stop, status = 0, size_bytes, 200
         if request.method == "GET" and (byte_range := _get_range(request, etag)) is not None:
             start, stop, _ = byte_range.indices(size_bytes)
             if start >= stop:
                 return web.Response(status=416, headers={"Content-Range": f"bytes */{size_bytes}"})
-            response.set_status(206)
-            response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size_bytes}"
+            status, headers["Content-Range"] = 206, f"bytes {start}-{stop - 1}/{size_bytes}"
+        if request.method == "GET" and size_bytes <= RECORD_SIZE_BYTES:
+            # One write with the headers costs less than setting up a transfer.
+            FileTransmission.total_sent_bytes += stop - start
+            return web.Response(status=status, headers=headers, body=file.read()[start:stop])
+        response = web.StreamResponse(status=status, headers=headers)
         response.content_length = stop - start
         await response.prepare(request)
         if request.method != "HEAD":

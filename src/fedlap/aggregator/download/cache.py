@@ -19,7 +19,7 @@ Producer = Callable[[], Awaitable[str]]
 """Writes a blob to the cache's store and returns its digest."""
 
 _MIN_ENTRY_BYTES = 4096
-# A file is hashed before its use, at intervals of a multiple of the time that this takes.
+# A file is hashed before its use, at intervals of a multiple of the time to hash as many as are cached.
 _MIN_VERIFICATION_INTERVAL_SECONDS = 1.0
 _MAX_VERIFICATION_INTERVAL_SECONDS = 60.0
 _VERIFICATION_INTERVAL_FACTOR = 50
@@ -124,7 +124,7 @@ class FileCache:
             self.delete_entry(key)
 
     def _schedule_verification(self, key: str, duration_seconds: float) -> None:
-        seconds = _VERIFICATION_INTERVAL_FACTOR * duration_seconds
+        seconds = _VERIFICATION_INTERVAL_FACTOR * duration_seconds * len(self._entries)
         self._verified_until[key] = time.monotonic() + min(
             max(seconds, _MIN_VERIFICATION_INTERVAL_SECONDS), _MAX_VERIFICATION_INTERVAL_SECONDS
         )

@@ -30,8 +30,8 @@ from fedlap.transport.access import require_role
 from fedlap.transport.middleware import create_error_response
 from fedlap.transport.request_pacer import RequestPacer
 
-# Connections per second. The first takes about a fifth of the event loop, the second a third of a worker.
-_MAX_INLINE_RATE = 150.0
+# Connections per second. The first takes about a tenth of the event loop, the second a third of a worker.
+_MAX_INLINE_RATE = 60.0
 _RATE_PER_WORKER = 400.0
 # The event loop answers no more requests than this many deliver.
 _MAX_WORKER_COUNT = 6

@@ -359,7 +359,7 @@ class ClientMachine:
             self._ending_digest = job.chain.descriptor_digest
         if is_behind or (reply.is_invited and not is_finished):
             request = poll.request if isinstance(poll, ops.SendCheckIn) else None
-            if request and request.wait_seconds and has_urgent_report(job, request, snapshot):
+            if request and request.wait_seconds and has_urgent_report(job, request, reply, snapshot):
                 self._check_ins.operation = None
             self._check_ins.advance(lambda: self._create_request(snapshot), should_hold=not is_behind)
         elif job.privacy.violation or (

@@ -5,7 +5,7 @@ import math
 from fedlap.client.interfaces import InactiveJob
 from fedlap.client.state import operations as ops
 from fedlap.client.state.job import JobState
-from fedlap.protocol.device_messages import CheckIn, JobRefusal
+from fedlap.protocol.device_messages import CheckIn, CheckInReply, JobRefusal
 
 
 def _find_refusal(job: JobState, is_participating: bool, now: float) -> JobRefusal | None:
@@ -58,16 +58,18 @@ def describe_inactive_job(job: JobState, snapshot: ops.Snapshot) -> InactiveJob:
     )
 
 
-def has_urgent_report(job: JobState, request: CheckIn, snapshot: ops.Snapshot) -> bool:
+def has_urgent_report(job: JobState, request: CheckIn, reply: CheckInReply, snapshot: ops.Snapshot) -> bool:
     """Return whether the leader may be waiting for something that the held `request` lacks."""
     example_count, pacer = job.compute.example_count, job.pacer
     change = job.chain.manifests[-1].change if job.chain.manifests else None
     was_catching_up = (request.pending_bytes or 0) > (change.patch_size_bytes if change else 0)
     is_idle = job.sync.is_idle and not job.assignments.by_round
+    # Cancelling a request costs a TLS handshake. A leader that has the fleet's rates waits for no newcomer's.
+    is_unplanned, has_upload_rate = reply.fleet_rates is None, pacer.upload_rate.bytes_per_second is not None
     return (
         (request.is_available and (example_count == 0 or bool(_find_refusal(job, True, snapshot.now))))
         or (request.pending_bytes is None and bool(example_count))
-        or (request.pace is None and pacer.pace is not None)
-        or (request.upload_bytes_per_second is None and pacer.upload_rate.bytes_per_second is not None)
+        or (is_unplanned and request.pace is None and pacer.pace is not None)
+        or (is_unplanned and request.upload_bytes_per_second is None and has_upload_rate)
         or (was_catching_up and is_idle and job.count_pending_bytes(snapshot) == 0)
     )
