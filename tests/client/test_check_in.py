@@ -6,7 +6,7 @@ import pytest
 
 from fedlap.client import ModelLoadError, events
 from fedlap.client.state import operations as ops
-from fedlap.protocol.device_messages import CheckInReply, RecordPosition
+from fedlap.protocol.device_messages import CheckInReply, LinkRates, RecordPosition
 from fedlap.protocol.errors import (
     ForbiddenError,
     IntegrityError,
@@ -236,3 +236,13 @@ def test_suspension_is_announced_only_while_there_is_something_to_download() -> 
     while driver.list_running(ops.FetchBlob):
         driver.complete(driver.get_running(ops.FetchBlob))
     assert (get_request(driver).pending_bytes, get_request(driver).suspension_seconds) == (0, 0.0)
+
+
+@pytest.mark.parametrize("fleet_rates", [None, LinkRates(1e5, 1e5)])
+def test_first_upload_rate_ends_a_held_check_in_only_if_the_leader_lacks_rates(fleet_rates) -> None:
+    driver = Driver(create_chain(5), installed_version=3).start()
+    for _ in range(2):
+        driver.announce(3, fleet_rates=fleet_rates)
+    poll = driver.get_running(ops.SendCheckIn)
+    driver.feed(ops.TransferMeasured(True, 212_500, 5.0))
+    assert (driver.get_running(ops.SendCheckIn) is poll) == (fleet_rates is not None)

@@ -1,4 +1,4 @@
-"""An aggregator's planned stop, as after SIGTERM."""
+"""The planned stop of an aggregator and of the leader, as after SIGTERM."""
 
 import asyncio
 import collections
@@ -7,6 +7,7 @@ import pytest
 
 from fedlap.aggregator import server
 from fedlap.client import events
+from fedlap.coordinator.server import Coordinator
 from tests.deterministic import faults
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 from tests.deterministic.hosts import get_current_host
@@ -43,7 +44,7 @@ async def start_and_wait_for_update(cluster):
     return [cluster.network.hosts[name] for name in receipts[3][0]]
 
 
-async def stop_aggregator(host, stop_requests):
+async def stop_server(host, stop_requests):
     """Return the seconds until it exits."""
     start_time = asyncio.get_running_loop().time()
     stop_requests[host].set()
@@ -56,7 +57,7 @@ def test_update_of_a_client_that_has_left_counts(stop_requests, is_masked, aggre
     async def run_schedule(cluster):
         client, aggregator = await start_and_wait_for_update(cluster)
         await cluster.kill_host(client)
-        assert await stop_aggregator(aggregator, stop_requests) < 2.5 * settings.train_seconds
+        assert await stop_server(aggregator, stop_requests) < 2.5 * settings.train_seconds
         async with faults.kill(cluster, aggregator):
             pass
         await cluster.finish_job()
@@ -76,8 +77,29 @@ def test_stop_does_not_wait_for_a_commit_that_cannot_happen(stop_requests, cause
             await cluster.kill_host(host)
         if cause == "pause":
             await cluster.run_as_operator(cluster.operator.control_job(JOB_ID, "pause"))
-        assert await stop_aggregator(aggregator, stop_requests) < max_seconds
+        assert await stop_server(aggregator, stop_requests) < max_seconds
 
     cluster = run_simulation(run_schedule, settings=Settings(client_count=4, aggregator_count=1))
     assert not cluster.checker.violations
     assert any("stopping without a commit" in line for line in cluster.log_lines)
+
+
+@pytest.mark.parametrize("can_commit", [True, False])
+def test_leader_finishes_a_due_commit_before_it_stops(monkeypatch, can_commit):
+    stop_requests, wait_for_stop = {}, Coordinator.wait_for_stop
+
+    async def record_event(coordinator, stop_requested):
+        stop_requests[get_current_host()] = stop_requested
+        await wait_for_stop(coordinator, stop_requested)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        leader, resumed = await cluster.wait_for_step("seal.frozen", 3)
+        for host in () if can_commit else cluster.list_hosts("key-holder"):
+            await cluster.kill_host(host)
+        resumed.set()
+        assert await stop_server(leader, stop_requests) < 15
+        assert any("committed version 3" in line for line in cluster.log_lines) == can_commit
+
+    monkeypatch.setattr(Coordinator, "wait_for_stop", record_event)
+    assert not run_simulation(run_schedule, settings=Settings(is_masked=True)).checker.violations

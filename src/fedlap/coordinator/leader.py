@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 from collections.abc import Callable
 
 from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients, explain_no_eligible_client
@@ -46,6 +47,8 @@ from fedlap.runtime.tasks import run_until_first_exit
 _TIMEOUT_UPDATE_SECONDS = 0.1
 # A new leader serves the other jobs after this time, even if one is still loading.
 _MAX_LOAD_WAIT_SECONDS = 2.0
+# A planned stop waits for commits for at most this many failure timeouts.
+_STOP_TIMEOUTS = 2
 _ENROLLED_COUNT_TIMEOUT_SECONDS = 0.5
 
 
@@ -96,6 +99,22 @@ class Leader:
             self._registrations.run(),
             self._run_jobs(on_ready),
         )
+
+    async def wait_for_due_commits(self) -> None:
+        """Wait for the rounds whose uploads have ended. The next leader would start their commits again."""
+        due_versions = {
+            runner.job_id: item.number
+            for runner in self._supervisor.list_active_runners()
+            for item in runner.scheduler.open_rounds[:1]
+            if item.phase == "sealing"
+            or (item.phase != "extended" and (item.deadline or math.inf) <= get_time())
+        }
+
+        def is_committed() -> bool:
+            jobs = (job for job in self.store.state.jobs if job.phase == "running")
+            return all(job.latest_version >= due_versions.get(job.job_id, 0) for job in jobs)
+
+        await self.store.changed.wait_until(is_committed, _STOP_TIMEOUTS * self.pool.timeout_seconds)
 
     def needs_operator(self, job: JobRecord) -> bool:
         """Return whether the job spends no budget unless someone acts."""

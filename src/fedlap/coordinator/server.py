@@ -36,6 +36,7 @@ from fedlap.runtime.link_probe import create_probe_route
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY
 from fedlap.transport.middleware import create_error_response
@@ -45,7 +46,8 @@ _NO_AGGREGATOR_RETRY_SECONDS = 1.0
 _YOUNG_OBJECT_THRESHOLD = 10_000
 
 
-async def run_coordinator(directory: Path) -> None:
+async def run_coordinator(directory: Path, stop_requested: asyncio.Event | None = None) -> None:
+    """Run until cancelled, or after `stop_requested` until the rounds that were due are committed."""
     # A full collection stops the event loop. It skips the imported modules, and is rare even with
     # tens of thousands of invited clients, whose reports all survive the young generations.
     gc.freeze()
@@ -53,7 +55,10 @@ async def run_coordinator(directory: Path) -> None:
     async with open_node(directory) as node:
         await asyncio.to_thread(upgrade_record, node.config.data_directory)
         await asyncio.to_thread(release_reserve_if_needed, node.config)
-        await Coordinator(node).run()
+        coordinator = Coordinator(node)
+        await run_until_first_exit(
+            coordinator.run(), coordinator.wait_for_stop(stop_requested or asyncio.Event())
+        )
 
 
 async def _compile_in_background() -> None:
@@ -105,6 +110,11 @@ class Coordinator:
                 keep_reserve(self._node.config.data_directory),
                 self._key_holders.run(),
             )
+
+    async def wait_for_stop(self, stop_requested: asyncio.Event) -> None:
+        await stop_requested.wait()
+        if (leader := self._terms.leader) is not None:
+            await run_until_first_exit(leader.wait_for_due_commits(), self._terms.changed.wait_for_change())
 
     async def _lead(self, leadership: Leadership) -> None:
         synchronise_clock()

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import signal
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from fedlap.issuer.config import is_issuer_directory
@@ -41,19 +42,21 @@ def run_node(directory: Path) -> None:
     if role == "coordinator":
         from fedlap.coordinator.server import run_coordinator
 
-        run_until_signalled(run_coordinator(directory))
+        run_until_signalled(_run_with_stop_request(run_coordinator, directory))
     elif role == "key_holder":
         from fedlap.key_holder.server import run_key_holder
 
         run_until_signalled(run_key_holder(directory))
     else:
-        run_until_signalled(_run_aggregator(directory))
+        from fedlap.aggregator.server import run_aggregator
+
+        run_until_signalled(_run_with_stop_request(run_aggregator, directory))
 
 
-async def _run_aggregator(directory: Path) -> None:
-    """SIGTERM drains the aggregator first. The other signals stop it at once."""
-    from fedlap.aggregator.server import run_aggregator
-
+async def _run_with_stop_request(
+    run_server: Callable[[Path, asyncio.Event], Awaitable[None]], directory: Path
+) -> None:
+    """After SIGTERM the server waits for the commits that need it. The other signals stop it at once."""
     stop_requested = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_requested.set)
-    await run_aggregator(directory, stop_requested)
+    await run_server(directory, stop_requested)
