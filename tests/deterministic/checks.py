@@ -20,7 +20,7 @@ from fedlap.codec.ring import get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as key_holder_api
-from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.node_messages import EXCHANGE_PATH
 from fedlap.protocol.seal_messages import FREEZE_PATH
@@ -309,7 +309,7 @@ class Checker:
         elif path == EXCHANGE_PATH:
             self._check_invitations(message)
         elif path == key_holder_api.RELEASE_PATH:
-            self._check_release(message.round, json.loads(response.body))
+            self._check_release(message.round, json.loads(response.body or encode_message(message)))
         elif path == key_holder_api.RECORDED_RELEASE_PATH:
             if release := json.loads(response.body).get("release"):
                 self._check_release(message, release)

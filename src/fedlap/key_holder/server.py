@@ -195,6 +195,8 @@ class KeyHolder:
             reply = await asyncio.shield(task)
             if isinstance(reply, np.ndarray):
                 return web.Response(body=reply.data.cast("B"))
+            if isinstance(message, api.ReleaseRequest) and reply == api.Release(message.contributions):
+                return create_response()
             for result in reply.results if isinstance(reply, api.CheckReply) else ():
                 self._verdicts.labels(result.verdict).inc()
             return create_response(reply)

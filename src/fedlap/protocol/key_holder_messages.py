@@ -17,7 +17,7 @@ REGISTRATION_PATH = "/key-holder/v1/jobs"  # JobRegistration -> empty
 KEY_LIST_PATH = "/key-holder/v1/keys/list"  # KeyListRequest -> KeyList
 END_PATH = "/key-holder/v1/jobs/end"  # EndRequest -> empty
 RECORDED_RELEASE_PATH = "/key-holder/v1/releases/recorded"  # RoundReference -> RecordedRelease
-RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> Release; 409 if the selection is refused
+RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> empty, or an earlier Release; 409 if refused
 MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian words
 # For aggregators. An envelope's first verdict is durable before it is sent, and final.
 CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply

@@ -219,7 +219,8 @@ class KeyHolderClient:
         timeout_seconds: float,
     ) -> api.Release:
         request = api.ReleaseRequest(reference, tuple(contributions), check_digest)
-        return await self._call(api.RELEASE_PATH, request, api.Release, timeout_seconds)
+        reply = await self._post(api.RELEASE_PATH, request, timeout_seconds)
+        return decode_message(reply, api.Release) if reply else api.Release(request.contributions)
 
     async def fetch_mask_sum(self, request: api.MaskSumRequest, timeout_seconds: float) -> bytes:
         return await self._post(api.MASK_SUM_PATH, request, timeout_seconds)
@@ -237,7 +238,7 @@ class KeyHolderClient:
         self, path: str, message: object, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS
     ) -> bytes:
         http, body = self.get_http_client(), encode_message(message)
-        http = http.bulk_client if path == api.MASK_SUM_PATH else http
+        http = http.bulk_client if path in (api.RELEASE_PATH, api.MASK_SUM_PATH) else http
         poll_seconds = min(timeout_seconds, _MAX_LEADER_POLL_SECONDS)
         timeout = self._round_timeouts.get(path) or AdaptiveTimeout()
         limit_seconds = timeout.get_seconds(2 * timeout_seconds)
