@@ -8,6 +8,7 @@ import gc
 import resource
 import shutil
 import signal
+import sys
 from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
 from typing import IO, Any
@@ -30,6 +31,9 @@ from fedlap.transport.server_identity import create_request_class
 
 _MAX_OPEN_FILES = 2**20
 _MAX_CACHED_PROOFS = 1024
+# A busy event loop keeps the interpreter lock this long from a thread that returns from a kernel or from I/O.
+# At the default of 5 ms, it can starve the thread. See journal/commit-pipeline.md.
+_SWITCH_INTERVAL_SECONDS = 0.0005
 
 
 @dataclasses.dataclass(frozen=True)
@@ -46,6 +50,7 @@ class NodeContext:
 @contextlib.asynccontextmanager
 async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     """Load the node in `directory` and lock its data directory against a second process."""
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     config = load_node_config(directory)
     credentials = load_node_credentials(config.credentials_path)
     profile_path = config.key_holder_profile_path

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Self
 
-from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.encoding import compute_chunks_digest, compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
 from fedlap.storage.durable import create_directory_durably, create_private_file, sync_directory
 from fedlap.storage.writeback import start_writeback
@@ -20,6 +20,8 @@ _DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 _PARTIAL_PREFIX = ".partial-"
 _RELOCATED_SUFFIX = ".relocated"
 _WRITEBACK_BYTES = 8 * 2**20
+# A thread waits for the interpreter lock twice per read.
+_READ_BYTES = 2 * 2**20
 # A bad sector, and the errors of ext4, XFS and Btrfs for a failed checksum or an inconsistent structure.
 CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 _PATH_ERRORS = (PermissionError, IsADirectoryError, NotADirectoryError)
@@ -47,8 +49,8 @@ def convert_read_errors(digest: str) -> Iterator[None]:
 
 
 def compute_file_digest(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
+    with path.open("rb", buffering=0) as file:
+        return compute_chunks_digest(iter(lambda: file.read(_READ_BYTES), b""))
 
 
 def verify_file(path: Path, digest: str) -> bool:

@@ -17,6 +17,7 @@ from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.protocol.manifest import Contribution
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
 from fedlap.protocol.statistics import RoundStatistics
 from fedlap.replication.blobs import ReplicaBlobs
@@ -26,16 +27,19 @@ from fedlap.runtime.tasks import run_all
 # One range is reduced while the previous one of that aggregator is in transit, or encoded and written.
 _RANGES_IN_FLIGHT_PER_AGGREGATOR = 2
 _LOCAL_RANGES_IN_FLIGHT = 6
+_MAX_RANGE_FACTOR = 4
 
 
 class RoundMean(ABC):
     contributions: tuple[Contribution, ...] = ()
     window_size = _LOCAL_RANGES_IN_FLIGHT
     """The number of ranges that are worth computing at once."""
+    range_size = MAX_RANGE_SUM_COUNT
+    """In parameters of the block."""
 
     @abstractmethod
     async def compute_range(self, start: int, stop: int) -> Floats:
-        """Return the trained values of one range of MAX_RANGE_SUM_COUNT parameters, by their positions."""
+        """Return the trained values of one range of `range_size` parameters, by their positions."""
 
     @abstractmethod
     async def collect_statistics(self) -> RoundStatistics: ...
@@ -96,8 +100,12 @@ async def collect_masked_sums(attempt: SealAttempt, sums: Sums, blobs: ReplicaBl
 
 
 class MaskedMean(RoundMean):
-    def __init__(self, contributions: Sequence[Contribution], unmasked: UnmaskedRound) -> None:
+    def __init__(
+        self, contributions: Sequence[Contribution], unmasked: UnmaskedRound, stripe_count: int
+    ) -> None:
         self.contributions = tuple(contributions)
+        # Every step of a range waits for the event loop and the interpreter lock, so ranges are large.
+        self.range_size *= min(STRIPE_COUNT // stripe_count, _MAX_RANGE_FACTOR)
         self._unmasked = unmasked
 
     async def compute_range(self, start: int, stop: int) -> Floats:
@@ -130,4 +138,4 @@ async def unmask_sums(
 
     await run_all(*(fetch_ranges() for _ in range(_LOCAL_RANGES_IN_FLIGHT)))
     unmasked = await asyncio.to_thread(scheme.unmask_round, reference.round, contributions, sums, mask_sums)
-    return MaskedMean(contributions, unmasked)
+    return MaskedMean(contributions, unmasked, scheme.widths[0])

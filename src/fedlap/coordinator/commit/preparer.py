@@ -16,7 +16,6 @@ from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.failpoints import reach_step
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.manifest import Change, Contribution, ContributorList, Manifest, ManifestChain
-from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
 from fedlap.protocol.statistics import RoundStatistics
 from fedlap.runtime.tasks import run_all
 
@@ -119,7 +118,7 @@ class VersionPreparer:
     async def _write_ranges(self, source: SourceReader, mean: RoundMean, writer: RevisionWriter) -> None:
         """Read, compute, write and hash the ranges as a pipeline, with a bounded number in memory."""
         parameter_count = self._trained.parameter_count
-        starts = range(0, parameter_count, MAX_RANGE_SUM_COUNT)
+        starts = range(0, parameter_count, mean.range_size)
         tasks: set[asyncio.Task[BuiltRange]] = set()
         queue: asyncio.Queue[asyncio.Task[BuiltRange]] = asyncio.Queue()
         slots = asyncio.Semaphore(mean.window_size + 1)
@@ -131,7 +130,7 @@ class VersionPreparer:
         async def read_ranges() -> None:
             for start in starts:
                 await slots.acquire()
-                stop = min(start + MAX_RANGE_SUM_COUNT, parameter_count)
+                stop = min(start + mean.range_size, parameter_count)
                 part = await asyncio.to_thread(source.read_range, start, stop)
                 tasks.add(task := asyncio.create_task(build_range(part)))
                 queue.put_nowait(task)
@@ -140,7 +139,7 @@ class VersionPreparer:
             for _ in starts:
                 built = await (task := await queue.get())
                 tasks.remove(task)
-                await run_all(
+                await asyncio.gather(
                     asyncio.to_thread(writer.append_range, built), asyncio.to_thread(writer.hash_range, built)
                 )
                 slots.release()
