@@ -17,7 +17,7 @@ By themselves, the server's first TLS flight takes 0.25 ms and an Ed25519 verifi
 
 An idle client offers the ALPN name `fedlap-idle` beside `http/1.1`. The aggregator peeks at the ClientHello before it spends anything on TLS.
 A worker at nice 10 does the handshake, parses one request and verifies the token's signature. The aggregator still checks the role and the revocations, and writes the reply, so workers hold no state.
-A client gains nothing by lying: the mark only lowers its priority. Workers start above 150 marked connections a second, so a small cluster has none.
+A client gains nothing by lying: the mark only lowers its priority. Workers start above 60 marked connections a second, so a small cluster has none. At 150, a restarted aggregator kept 140 a second on an event loop that was [85% busy](million-phones.md#the-aggregators).
 When they cannot keep up, the aggregator closes marked connections.
 
 ## Results

@@ -14,7 +14,8 @@ Only 3,000 of the million are connected at once in `shared_fleet.toml`, but 700 
 | **Start the shipped client for each check-in, and end it at `IdleStarted`** | The idle state is the encoded `ClientRecord`, the token, a window and a start time: 40 bytes before the first check-in. A start costs a worker about 4 ms, a quarter of it TLS handshakes |
 
 That exposed a cost of real phones too, whose process ends with each task: every start asked a coordinator, for a redirect. The record now has the aggregator to ask.
-A phone's first check-in of a run still goes to a coordinator. That is harder than a real fleet, in which nearly every phone has checked in before.
+Nearly every phone of a real fleet has checked in before, so 95% start the run with a stored aggregator. That halved the handshakes of first check-ins, and took the coordinators from 1.6 cores to 0.9.
+No phone starts with a stored time. A service without a job hands out 600 times a second, which is about the rate of first check-ins.
 
 A client that has seen a job keeps running until its task or window ends, so an always-online fleet keeps its measurements of pace and link as before.
 It now loses them between windows, as on Android. Earlier figures of scenarios with `online_rounds` had kept them.
@@ -45,7 +46,7 @@ The eligibility check uses the scenario's attributes and its own comparison. Its
 A fleet host's router delays its phones' packets to other sites, before the relay. Delaying the servers' would mean changing the routes of real hosts,
 so that is left to the hosts' own tools, and each server host refuses to start the job if another site is nearer than the scenario says.
 
-## Measured
+## The first measurements
 
 `shared_fleet.toml` with the whole million on a quiet 32-core machine, cut to 14 rounds: the second other job starts in round 4, the site dies in round 9,
 and there is no evaluation or rolling restart. Three alternating runs of each commit. The first round's transfers weigh heavily in so short a run.
@@ -69,4 +70,51 @@ A run with a thirteenth of the fleet committed in 2.3 s. Whether CPU contention 
 In a worker's profile the update's commitment has 23% of the samples and the decoding and hashing of patches 11%.
 
 The unchanged file also ran for 60 rounds on a machine at a load of 80 to 160. All four jobs ran, both faults fired and the audit found nothing, but the ratio was 3.6.
-The workers grew from 11 to 33 GB there. First contacts that retry after timeouts stay in memory, which may explain it; a leak has not been excluded.
+The workers grew from 11 to 33 GB there.
+
+## Where the time went
+
+[`account_rounds.py`](experiments/account_rounds.py) gives each round's period, commit and counted work, the cause of each uncounted assignment, and the split of the clients' invited time.
+With a thirteenth of the fleet and both faults, the same commit had a ratio of 1.04. So the miss at full size was not the scheduler's. There the median upload ended 3 to 8 s after its training,
+against 1.9 s in the small run, and 40 to 130 updates a round missed the seal. The machine was out of CPU time in each round's bursts.
+
+A worker's profile is flat, so I counted its operations per update: 6 idle check-ins of 3.7 ms, 5.6 invited ones, 4 further handshakes, 22 steps, and 2 downloads, which grow to 11 once a newcomer lacks every block.
+
+| Change | Gain by itself |
+|---|---|
+| **An update was encoded twice.** The emulator encoded it during the round, with the largest norm. Since clients choose a norm per update, any other choice discards that encoding. A private update is now encoded once, at its collection | Encoding fell from 14% of a worker's samples to 8%, together with the next two rows |
+| Work on fewer than 131,072 values runs on the event loop. In a thread, each of its NumPy calls waited for the interpreter lock | Not measured by itself |
+| The range check samples words and masks in one pass. Real clients gain too | 2.6 to 0.9 ms per update |
+| A decoded block is compared with the verified bytes of its digest. Each phone still decodes its own patch | 1.56 to 0.15 ms per download |
+| A stored aggregator, and [tags from one AES call](../docs/formats.md#candidate-sums) | The fleet went only from 19 to 18.3 cores. My guess that first contacts and tags were most of it was wrong |
+
+Together with that time's changes to the commit and the scheduler, the fleet went from 19 to 14.3 cores, and the median upload to 2.4 s.
+
+### The aggregators
+
+T is 12 s instead of 160 s, so each aggregator gets 2.7 times the requests per second of the real target. With a site down, the other four event loops were 85% busy in round 12, before catch-up had reached its full size.
+None of these changes was measured by itself.
+
+- A cached file was hashed before its use if a second had passed. Newcomers spread their requests over 200 small files, so by calculation every second request started a thread. The interval now grows with the number of files.
+- A file of at most one TLS record is sent with its headers in one write.
+- A newcomer cancelled its held check-in to report its first pace, and again for its first upload rate. Each cancellation costs a handshake. A leader that has the fleet's rates waits for neither.
+- One request for all patches of a catch-up would remove most downloads. Real patches take a second each, and a cache could not store the answer, so it is not built.
+
+### The start of a job
+
+The 23 to 56 s until a narrow job's first assignment, and the evaluation's 217 s, were overload too. At 83% load they were 13 to 21 s and 24 to 34 s.
+They are now 9 s and 10 s, of which the submission takes 3 s. The allocator needed no change.
+
+### Memory
+
+The worker's thresholds put its first full garbage collection 3.5 hours into the run. An ended client is a cycle, so one that had lived through a collection of the middle generation was never freed.
+Without load that is only the clients of a job. Under overload idle check-ins live that long too: after one overloaded minute, a forced collection freed about 1,000 tasks with their frames and sockets' objects.
+I did not repeat the overloaded run of 33 GB. A full collection takes 0.15 s, and now runs every few minutes.
+In 260 rounds of a small fleet, a worker grew from 356 to 477 MB, the leader from 275 to 322 MB and an aggregator from 239 to 288 MB. A worker's figure includes the mapped revisions, which all workers share.
+
+### Two false alarms
+
+- "Future exception was never retrieved: OSError 22" came from a dropout. It puts the phone's sockets into repair mode, so that closing them sends nothing, and a write then fails with EINVAL.
+  If that write was a TLS handshake that had just been cancelled, nobody awaited it. A script reproduced it in 4 of 45 orders of the two events. The worker ignores that error.
+- One full run had two violations of P2: an update of round 1 was answered `counted`, and not listed. Its records were not kept. A late repetition that was answered after the phone had moved to another job
+  was recorded for that job, which gives this finding. The record now names the update's job.

@@ -76,3 +76,12 @@ Its checker made one report: a coordinator exited with status 143 instead of 0. 
 Two threads sum masks ahead, because more delay the envelope checks. A new leader used the same two for all recorded masks. It now uses every thread for those, and for a release.
 2,000 masks of 3.1M words took 3.18, 3.14 and 3.18 s on two threads, and 2.22, 2.32 and 2.36 s on three, which is all that I had ([script](experiments/format/mask_threads.py)).
 Followers that sum ahead would remove the delay, at three times the key holders' CPU time in every round. Not built.
+
+## A leader's stop
+
+With one site down, each restart of a replica halts its group for about 4 s. In `shared_fleet.toml` the rolling restart stopped the leader during a commit, and its successor 2 s after the election,
+before it had finished that commit. The round took 21.9 s instead of 11 s, which is the whole limit on a fault's delay.
+After SIGTERM the leader now waits, for at most two failure timeouts, for the rounds that were sealing or past their deadline. It does not wait for later ones, because with several jobs one is always due.
+Waiting for the moment just after a commit would hide the whole restart of a single job, but would take up to a period. Not built.
+
+The simulator had also compared only the number of the cluster's problems with that before the restart. It once stopped an aggregator that the new leader had not reached yet, which dropped 78 uploads. It now compares the nodes that have a problem.
