@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from fedlap.aggregator.upload.quota import divide_spool
-from fedlap.protocol.announcements import AnnouncedRound
+from fedlap.protocol.announcements import AnnouncedRound, Announcement
+from fedlap.protocol.device_messages import AggregatorAddress, RecordPosition
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.node_messages import JobView
@@ -55,6 +56,24 @@ async def test_full_quota_leaves_the_other_job_its_own(tmp_path):
         await leader.start_job()
         second = await start_second_job(leader)
         assert [len(await fill_quota(item)) for item in (leader, second)] == [2, 2]
+
+
+async def test_small_job_claims_only_this_aggregators_part_of_its_uploads(tmp_path):
+    async def is_quota_raised():
+        jobs = (await leader.get_status(leader.urls[0])).jobs
+        return jobs["job-2"].spool_limit_bytes > 2 * jobs["job-1"].spool_limit_bytes
+
+    async with run_aggregators(tmp_path, spool_limit_bytes=2 * SPOOL_LIMIT_BYTES) as leader:
+        await leader.start_job()
+        leader.concurrent_job_ids.update(("job-1", "job-2"))
+        await copy.copy(leader).start_job(job_id="job-2", clients_per_round=40)
+        assert not await is_quota_raised()
+        aggregators = tuple(AggregatorAddress(f"node-{index}", leader.urls[0], "1") for index in range(6))
+        announcement = Announcement(
+            position=RecordPosition(1, 1), number=next(leader.message_numbers), aggregators=aggregators
+        )
+        await leader.exchange_messages(leader.urls[0], announcement=announcement)
+        await wait_until(is_quota_raised, 10)
 
 
 async def test_new_job_takes_its_quota_from_a_full_spool_and_keeps_its_incarnation(tmp_path):

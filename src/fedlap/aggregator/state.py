@@ -13,7 +13,7 @@ from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.load import LoadMeter
 from fedlap.aggregator.session import JobSession, SessionContext
 from fedlap.aggregator.upload.queue import UploadQueue
-from fedlap.aggregator.upload.quota import divide_spool
+from fedlap.aggregator.upload.quota import divide_spool, estimate_upload_count
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import Spool
 from fedlap.protocol.errors import UnavailableError
@@ -49,6 +49,8 @@ class AggregatorState:
         self.sessions: dict[str, JobSession] = {}
         """The jobs of the view, and the ended ones that clients have named, least recently first."""
         self.spool = Spool(node.config.data_directory, node.config.spool_limit_bytes)
+        self.aggregator_count = 1
+        """Those that take new uploads, in the latest announcement."""
         self.load = LoadMeter()
         self.upload_queue = UploadQueue(self.load)
         self.changed = ChangeSignal()
@@ -118,7 +120,11 @@ class AggregatorState:
 
     def update_quotas(self) -> None:
         demands = {
-            job_id: sum(item.job.spec.clients_per_round * item.max_update_size_bytes for item in rounds)
+            job_id: sum(
+                estimate_upload_count(item.job.spec.clients_per_round, self.aggregator_count)
+                * item.max_update_size_bytes
+                for item in rounds
+            )
             for job_id, session in self.sessions.items()
             if (rounds := session.rounds.values())
         }

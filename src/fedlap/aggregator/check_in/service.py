@@ -159,7 +159,9 @@ class CheckInService:
         for job_id in sorted(self.invitations.apply_request(request, catalogs, received_at)):
             self._announced.pop(job_id, ChangeSignal()).notify()
         if request.announcement is not None:
-            self._has_sites = len({item.site for item in request.announcement.aggregators}) > 1
+            aggregators = request.announcement.aggregators
+            self._has_sites = len({item.site for item in aggregators}) > 1
+            self._state.aggregator_count = sum(not item.is_draining for item in aggregators)
         self._idle_clients.set_demand(
             {
                 job_id: (replies.descriptor.spec, request.check_in_demand.get(job_id, 0.0))

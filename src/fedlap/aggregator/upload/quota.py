@@ -1,8 +1,12 @@
 """Each job's part of the spool, so that one job's uploads never take the space of another's. No I/O."""
 
+import math
 from collections.abc import Callable, Mapping
 
 from fedlap.aggregator.upload.spool import Spool
+
+# The highest weight of an aggregator. It also covers the random spread of the clients.
+_RESERVED_SHARE_FACTOR = 1.5
 
 
 class SpoolQuota:
@@ -28,6 +32,11 @@ class SpoolQuota:
 
     def release_bytes(self, size_bytes: int) -> None:
         self.reserve_bytes(-size_bytes)
+
+
+def estimate_upload_count(cohort_size: int, aggregator_count: int) -> int:
+    """Return how many of a round's uploads one aggregator must have space for."""
+    return min(math.ceil(_RESERVED_SHARE_FACTOR * cohort_size / max(aggregator_count, 1)), cohort_size)
 
 
 def divide_spool(limit_bytes: int, demands: Mapping[str, int]) -> dict[str, int]:
