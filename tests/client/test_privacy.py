@@ -85,7 +85,8 @@ def test_weaker_job_is_refused_before_any_work(is_masked, enrolment, expected_te
     driver.chain = create_masked_chain() if is_masked else create_chain(3)
     driver.announce(3, {4: None})
     request = driver.get_running(ops.SendCheckIn).request
-    assert (request.job_id, request.is_available, request.refusal.reason) == ("job", False, "policy")
+    expected_reason = "policy" if enrolment else "no_credential"
+    assert (request.job_id, request.is_available, request.refusal.reason) == ("job", False, expected_reason)
     assert expected_text in request.refusal.message
     driver.uninvite()
     assert driver.list_actions(events.JobRefused) == [events.JobRefused("job", request.refusal)]
