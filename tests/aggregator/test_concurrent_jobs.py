@@ -76,6 +76,14 @@ async def test_small_job_claims_only_this_aggregators_part_of_its_uploads(tmp_pa
         await wait_until(is_quota_raised, 10)
 
 
+async def test_no_job_gets_space_for_a_second_round_before_each_has_that_for_one(tmp_path):
+    async with run_aggregators(tmp_path, spool_limit_bytes=3 * SPOOL_LIMIT_BYTES) as leader:
+        await leader.start_job()
+        leader.concurrent_job_ids.update(("job-1", "job-2"))
+        await (second := copy.copy(leader)).start_job(job_id="job-2", clients_per_round=8)
+        assert len(await fill_quota(second)) >= 8 and len(await fill_quota(leader)) >= 4
+
+
 async def test_new_job_takes_its_quota_from_a_full_spool_and_keeps_its_incarnation(tmp_path):
     async def send_upload():
         try:

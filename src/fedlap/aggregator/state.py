@@ -119,8 +119,9 @@ class AggregatorState:
         )
 
     def update_quotas(self) -> None:
+        """A job's demand is one round: without that space it loses stripes, and without more only time."""
         demands = {
-            job_id: sum(
+            job_id: max(
                 estimate_upload_count(item.job.spec.clients_per_round, self.aggregator_count)
                 * item.max_update_size_bytes
                 for item in rounds
