@@ -7,7 +7,7 @@
 | `deterministic/mutations.py`: `second_release`, `release_is_not_durable` | They patch the renamed lines | The key holders stage a change, and flush it afterwards |
 | Faults at the step `seal.selected` | No test changed, but the step now precedes the selection's requests, so a fault there hits the selection and the reduce | A masked round sends both together. `seal.range_reduced` still follows an acknowledged selection |
 | `aggregator/test_sum_privacy.py::test_a_site_s_sum_refuses_a_repeated_part_and_names_it` | The copy has a name that sorts last | The tree no longer rotates with the round, and the test needs the real aggregator as the root of its site |
-| `key_holder/test_mask_threads.py` | It waits for twice as many calls of the background threads | Each of the two takes half of the masks through all segments. The limits on the threads are unchanged |
+| `key_holder/test_mask_threads.py` | It waits for twice as many calls of the background threads | With a full pass of masks, which the test now shortens to two, each thread takes half of them through all segments. The limits on the threads are unchanged |
 | `audit/test_privacy_checks.py`, the test of missing masks | It plants its zeros in `KeystreamReader` | The key holders read masks with it |
 | `codec/test_stripes.py`, `audit/test_privacy_checks.py::test_wrong_divisor` | They use `locate_runs` and `compute_mean` | A mean is gathered by range in block order, no longer scattered by stripe. The expected values are the same |
 | `deterministic/test_successive_congestion.py::test_only_a_leader_without_a_late_heartbeat_resets_the_timeouts` | Replaced by `test_a_version_resets_all_timeouts_only_if_a_majority_was_on_time`, on a simulated cluster | Its rule was the [bug](../bugs/new-successive-congested-leaders.md): lateness at one follower must not keep its timeout. Lateness at both still does |

@@ -32,7 +32,8 @@ async def holders():
         yield service
 
 
-async def test_only_a_new_leader_sums_the_recorded_masks_on_more_than_two_threads(holders):
+async def test_only_a_new_leader_sums_the_recorded_masks_on_more_than_two_threads(holders, monkeypatch):
+    monkeypatch.setattr("fedlap.key_holder.rounds._MAX_PASS_MASKS", 2)
     await holders.start_job(parameter_count=2**21, upload_bits=16)
     segment_count = 1 + -(-holders.job.scheme.count_sums(2**21) // 2**19)
     assert segment_count > 3

@@ -55,8 +55,6 @@ _ENVELOPES_PER_SLICE = 16
 # A successor opens every pending envelope again, so followers wait longer for the leader of a large cohort.
 _TIMEOUT_SECONDS_PER_CLIENT = 1e-3
 _MAX_TIMEOUT_SECONDS = 5.0
-# A pass reads and writes the whole sum, so masks are collected for this long first.
-_SUM_INTERVAL_SECONDS = 0.2
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -141,7 +139,7 @@ class KeyHolderLeader:
 
     async def _sum_continuously(self) -> None:
         while True:
-            await asyncio.sleep(_SUM_INTERVAL_SECONDS)
+            await asyncio.sleep(self._cache.compute_pass_interval())
             state = self.store.state
             self._checkers = {
                 reference: checker

@@ -24,6 +24,9 @@ from fedlap.runtime.tasks import run_all
 _MAX_PASS_MASKS = 64
 # More threads would delay the envelope checks, with which they share the interpreter lock.
 _BACKGROUND_THREAD_COUNT = 2
+# A pass moves the whole sum through the cache, which costs as much as several masks. So they are collected.
+_PASS_INTERVAL_SECONDS_PER_SEGMENT = 0.03
+_PASS_INTERVAL_RANGE_SECONDS = (0.2, 1.0)
 
 
 @dataclass
@@ -66,6 +69,12 @@ class RoundCache:
     def count_clients_per_round(self) -> int:
         """Return the total of the unended jobs whose descriptor is loaded."""
         return sum(descriptor.spec.clients_per_round for descriptor in self._descriptors.values())
+
+    def compute_pass_interval(self) -> float:
+        segment_count = max((len(sums.segments) for sums in self._rounds.values()), default=0)
+        return float(
+            np.clip(_PASS_INTERVAL_SECONDS_PER_SEGMENT * segment_count, *_PASS_INTERVAL_RANGE_SECONDS)
+        )
 
     async def load_batch(self, digest: str) -> tuple[CheckedEnvelope, ...]:
         return decode_message(await self._read_blob(digest), tuple[CheckedEnvelope, ...])
@@ -111,13 +120,14 @@ class RoundCache:
 
         async def add_in_order(part: frozenset[Mask]) -> None:
             readers = {mask: KeystreamReader(mask.seed) for mask in part}
-            for segment in segments if part else ():
+            for segment in segments:
                 await run(self._executor, segment.add_masks, part, readers)
 
         if is_urgent:
             await asyncio.gather(*(run(self._executor, x.add_masks, frozenset(masks)) for x in segments))
         else:
-            count = min(_BACKGROUND_THREAD_COUNT, len(sums.segments))
+            has_backlog = len(masks) == _MAX_PASS_MASKS
+            count = _BACKGROUND_THREAD_COUNT if has_backlog else 1
             await run_all(*(add_in_order(frozenset(masks[index::count])) for index in range(count)))
 
     async def compute_check_digest(self, job: JobKeyRecord, round_number: int, masks: frozenset[Mask]) -> str:
