@@ -199,7 +199,7 @@ class Pacer:
             self._estimate_delivery_seconds(block, self._scheme.widths[-1]),
         )
         if self._estimate_upload_rate() is None:
-            reserved_seconds += _UNMEASURED_UPLOAD_SHARE * (transfer_seconds or 0.0)
+            reserved_seconds += _UNMEASURED_UPLOAD_SHARE * max((transfer_seconds or 0.0) - delay_seconds, 0.0)
         return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:

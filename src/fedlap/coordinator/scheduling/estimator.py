@@ -31,6 +31,8 @@ _ROBUST_SAMPLE_COUNT = 3
 # The catch-up rates of this share of the members may raise the fleet's download rate by up to this factor.
 _RATIO_SHARE = 0.05
 _MAX_CATCH_UP_FACTOR = 4
+# Until links are measured, the preferred upload takes as long as the training, and the smallest this share.
+_UNMEASURED_UPLOAD_SHARE = 0.75
 # Reports are untrusted. This bound keeps every estimate, and the replicated hints, finite and above 0.
 _MAX_LOG_SECONDS = 16.0
 # Steps that clients lose beyond the plan reveal delays that none of them measures. They act two rounds later.
@@ -126,7 +128,10 @@ class FleetEstimator:
         self._delay_seconds = median_low([item.pace.delay_seconds for item in sample if item.pace] or [0.0])
         seconds = budget_share * self._get_block_seconds(block) * math.exp(self._median_offset)
         fleet = self.estimate_clients(sample, block, seconds)
-        return fleet if upload else replace(fleet, preferred_upload_seconds=fleet.train_seconds)
+        if upload:
+            return fleet
+        min_seconds = _UNMEASURED_UPLOAD_SHARE * fleet.train_seconds
+        return replace(fleet, min_upload_seconds=min_seconds, preferred_upload_seconds=fleet.train_seconds)
 
     def estimate_clients(
         self, clients: Sequence[InvitedClient], block: int, median_train_seconds: float = 1.0

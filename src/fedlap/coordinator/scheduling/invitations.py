@@ -85,6 +85,8 @@ class Invitations:
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
+        self.leaving: dict[str, InvitedClient] = {}
+        """Members that were released while they were ready. They stay for their open round."""
         self.min_task_end: float | None = None
         """An earlier end leaves a new client no useful round. None until the period is known."""
         self.invite_before = -math.inf
@@ -203,6 +205,8 @@ class Invitations:
                 self._invitation_counts[client_id] += 1
                 self._supply_counts[client.failure_count] += 1
                 self._capacities[client.failure_count] += 1
+            if leaving := self.leaving.get(client_id):
+                leaving.present_until = now - report.age_seconds + timeout_seconds
             if client is not None:
                 client.token_id = report.token_id
                 client.record_report(check_in, now - report.age_seconds, timeout_seconds)
@@ -213,6 +217,7 @@ class Invitations:
     def withdraw_client(self, client_id: str) -> None:
         """End the invitation without a failure. The client will not deliver its open rounds."""
         self.clients.pop(client_id, None)
+        self.leaving.pop(client_id, None)
         self.withdrawn_ids |= {client_id} & self._member_ids
 
     def apply_revocations(self) -> bool:
@@ -341,6 +346,9 @@ class Invitations:
         self._excluded_until |= dict.fromkeys(
             stalled_ids.intersection(released_ids), version + _EXCLUSION_ROUNDS
         )
+        ready = {client.client_id: client for client in self.readiness.ready}
+        self.leaving |= {key: ready[key] for key in ready.keys() & released_ids}
+        self.leaving = {key: client for key, client in self.leaving.items() if key in self._member_ids}
         for client_id in released_ids:
             self.clients.pop(client_id, None)
 

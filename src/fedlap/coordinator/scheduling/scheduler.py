@@ -162,6 +162,7 @@ class Scheduler:
         invitations.refresh_readiness(self.estimator.patch_size_bytes, delivered_ids, stalled_ids, now)
         readiness = invitations.readiness
         active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
+        active_ids.update(key for key, client in invitations.leaving.items() if now <= client.present_until)
         idle_ids = {client.client_id for client in readiness.stalled}
         classified = events.ClientsClassified(
             active_ids, set(invitations.withdrawn_ids), idle_ids, invitations.round_seconds
