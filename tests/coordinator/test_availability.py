@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.selection import select_cohort
 from fedlap.protocol.device_messages import CheckIn, LinkRates
 from fedlap.simulation.fleet_model.service import Assumptions, Service
@@ -81,8 +82,44 @@ def test_rotation_invites_clients_shortly_before_the_next_selection():
     fleet.commit_round()
     new_ids = [f"new-{index}" for index in range(100)]
     assert not fleet.check_in_clients(new_ids)
-    fleet.now = fleet.scheduler.open_rounds[0].deadline - 0.3 * TRAIN_SECONDS
+    fleet.now = fleet.scheduler.open_rounds[0].deadline - 0.2 * TRAIN_SECONDS
     assert len(fleet.check_in_clients(new_ids)) > 10
+
+
+@pytest.mark.parametrize(("spare_count", "expected_count"), [(0, 10), (100, 0)])
+def test_replacements_wait_for_the_selection_only_if_clients_were_spare_before_the_last(
+    spare_count, expected_count
+):
+    fleet = ScheduledFleet(130, clients_per_round=100, tenure_rounds=10_000)
+    invitations, new_ids = fleet.scheduler.invitations, [f"new-{index}" for index in range(100)]
+    fleet.commit_round()
+    invitations.invite_before = fleet.now
+    fleet.check_in_clients([*invitations.clients, *new_ids[:spare_count]])
+    fleet.contributions = dict.fromkeys(invitations.clients, 0)
+    fleet.commit_round()
+    fleet.check_in_clients(list(invitations.clients))
+    fleet.send_reports(dict.fromkeys(list(invitations.clients)[:10], CheckIn("job", is_available=False)))
+    fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
+    early_count = len(fleet.check_in_clients(new_ids))
+    invitations.invite_before = fleet.now
+    assert (early_count, early_count + len(fleet.check_in_clients(new_ids))) == (expected_count, 10)
+
+
+def test_the_lost_update_of_a_member_in_its_last_round_is_awaited():
+    fleet = ScheduledFleet(40, tenure_rounds=1)
+    for _ in range(4):
+        fleet.commit_round()
+    scheduler = fleet.scheduler
+    oldest = scheduler.open_rounds[0]
+    member_ids = set(oldest.client_ids)
+    lost_id = min(member_ids - scheduler.invitations.clients.keys())
+    scheduler.record_progress(oldest, ProgressReported(member_ids), fleet.now)
+    fleet.now = oldest.deadline
+    fleet.send_reports({lost_id: replace(fleet.create_check_in(lost_id), contributed_rounds=99)})
+    scheduler.refresh_plans(fleet.now, is_forced=True)
+    scheduler.record_progress(oldest, ProgressReported(member_ids - {lost_id}), fleet.now)
+    assert lost_id not in scheduler.invitations.clients
+    assert oldest.decide_action(fleet.now + 0.5) == "wait"
 
 
 def test_new_clients_get_the_ratio_of_upload_rates_to_those_of_a_catch_up():

@@ -36,8 +36,8 @@ _MAX_REPORTS_PER_SECOND = 1000
 _IDLE_CHECK_IN_SHARE = 0.25
 # Some arrive too late in their task or in the round.
 _CHECK_INS_PER_MISSING_CLIENT = 2.0
-# Rotation prefers the clients that check in during this many periods before they would be too late.
-_ROTATION_PERIODS = 0.3
+# Invitations prefer the clients that check in during this many periods before they would be too late.
+_INVITATION_PERIODS = 0.15
 # The most invited clients per required one, however short their tasks are.
 _MAX_INVITATION_FACTOR = 3
 # Clients that cannot load the model check in too, which raises that rate by up to 1 / this.
@@ -91,6 +91,10 @@ class Invitations:
         """An earlier end leaves a new client no useful round. None until the period is known."""
         self.invite_before = -math.inf
         """A client that is invited later is not ready for the same cohort as one that is invited now."""
+        self._spare_count = 0
+        """The clients that checked in just before `invite_before` in this round, and were not needed."""
+        self._deferred_count = 0
+        """So many replacements can wait for such clients, to judge by the previous round."""
         self._missing_count = 0.0
         """The largest lack of capacity since the latest version, or half of the previous one."""
         self.budget = CatchUpBudget(job)
@@ -334,6 +338,7 @@ class Invitations:
             self._exhausted = ClientCounter()
             self._invitation_counts.clear()
             self._missing_count /= 2
+            self._deferred_count, self._spare_count = min(self._spare_count, self.cohort_size // 5), 0
             members = [self.clients[key] for key in job.cohorts[-1].client_ids if key in self.clients]
             # A client that is invited now would be ready too late for the last cohort.
             self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
@@ -406,6 +411,9 @@ class Invitations:
         )
         if get_task_end(report.check_in, now) < (self.min_task_end or now):
             return client_count < self.cohort_size
+        is_early = now < self.invite_before - _INVITATION_PERIODS * self.round_seconds
+        if is_early and not (is_short or report.is_invited):
+            capacity += self._deferred_count
         if capacity < required_count - 0.5 and client_count < _MAX_INVITATION_FACTOR * required_count:
             return True
         if report.is_invited or report.client_id in self._excluded_until:
@@ -419,5 +427,6 @@ class Invitations:
         if counts and self.supply.get_affordable_count(report.check_in) >= counts[-1] + lead_rounds:
             counts.pop()
             return True
-        is_early = now < self.invite_before - _ROTATION_PERIODS * self.round_seconds
-        return self.budget.try_spend(report.check_in, self.latest_version, is_early)
+        is_invited = self.budget.try_spend(report.check_in, self.latest_version, is_early)
+        self._spare_count += not (is_invited or is_early)
+        return is_invited
