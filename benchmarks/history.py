@@ -35,6 +35,7 @@ from fedlap.protocol.manifest import Change, Manifest
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.replication import state_files
 from fedlap.replication.service import ReplicationService
+from fedlap.replication.storage.owned_blobs import OwnedBlobStore
 from fedlap.runtime.node import open_node
 from fedlap.storage.blobs import BlobStore
 
@@ -207,6 +208,8 @@ def main() -> None:
             for store in others:
                 os.link(first.get_path(digest), store.get_path(digest))
         for directory in directories:
+            # A replica would otherwise create the markers of all files beside the measured commits.
+            OwnedBlobStore(directory / "data" / "blobs").adopt_blobs(first.list_digests())
             state_files.write_record(directory / "data", record)
         del state
         figures = asyncio.run(measure_cluster(directories))
