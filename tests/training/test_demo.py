@@ -11,13 +11,14 @@ from fedlap.training.evaluation.models import compute_held_out_loss
 from tests.support.checkpoints import create_checkpoint
 
 
-def test_the_demo_lowers_the_loss_and_exports_the_model_that_it_reports(tmp_path, monkeypatch):
+def test_the_demo_lowers_the_loss_and_exports_the_model_that_it_reports(tmp_path, monkeypatch, capfd):
     monkeypatch.setattr("fedlap.simulation.demo.job._MAX_CLIENT_COUNT", 2)
     model, output_directory = create_checkpoint(tmp_path / "model"), tmp_path / "demo"
     arguments = ["demo", "--model", str(model), "--rounds", "3", "--output-dir", str(output_directory)]
 
     output = CliRunner().invoke(app, arguments, catch_exceptions=False).stdout
 
+    assert "unfinished" not in capfd.readouterr().err
     report = json.loads((output_directory / "report.json").read_text())
     eval_path, train_path = (output_directory / "demo-chats" / name for name in ("eval.jsonl", "train.jsonl"))
     loss = compute_held_out_loss(output_directory / "model", eval_path, 64)

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from fedlap.coordinator.scheduling.planner import compute_first_cohort_size
-from fedlap.operations.job_control.jobs import export_job
+from fedlap.operations.job_control.jobs import download_version, export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
@@ -116,8 +116,8 @@ def _sample_steps(blocks: list[int], seed: int) -> "list[StepSample]":
 
 async def export_models(operator: OperatorClient, run: RunDirectory) -> None:
     """Export the first and the latest version, as `fedlap job export` does."""
-    for reference, directory in ((f"{JOB_ID}@0", _get_initial_directory(run)), (JOB_ID, run.model_directory)):
-        await export_job(operator, reference, directory, lambda *_: None)
+    await download_version(operator, f"{JOB_ID}@0", _get_initial_directory(run), lambda *_: None)
+    await export_job(operator, JOB_ID, run.model_directory)
 
 
 def evaluate_models(scenario: Scenario, run: RunDirectory) -> tuple[float | None, float | None]:
