@@ -2,6 +2,8 @@
 
 python custom_trainer.py save MODEL_DIRECTORY          # the checkpoint for a job file's `model`
 python custom_trainer.py run PROFILE DEVICE_DIRECTORY  # one device, until the job ends
+
+Its job needs only `model`, rounds = 8, clients_per_round = 2, learning_rate = 0.01 and batch_size = 8.
 """
 
 import sys

@@ -28,8 +28,8 @@ Both ran as written, from `key-holder init` to the second month's delta. So did 
 
 ## The manual's length
 
-It had 27,048 words. About 4,200 went to pages beside the code, because neither an operator nor the author of a client needs them daily: the servers' arithmetic, the patch coder,
-the export formats, the scenario keys, the client's speed heuristics and the procedures after a theft. The rest lost only about 450, net of the new definitions: mostly fixes that `cluster status` prints anyway.
+It had 27,048 words. About 4,500 went to pages beside the code, because neither an operator nor the author of a client needs them daily: the servers' arithmetic, the patch coder,
+the export formats, the scenario keys, the client's speed heuristics, the guide to the vectors and the procedures after a theft. The rest lost only about 600, net of the new definitions: mostly fixes that `cluster status` prints anyway.
 The guarantees keep every promise and limit. The limits' reasons are [here](limits-without-a-fix.md).
 
 ## Upgrades from 0.4.0
@@ -43,6 +43,12 @@ Each followed only the changelog and the steps that `fedlap upgrade` prints. Nei
 
 The Python program of 0.4.0's manual and its custom trainer ran unchanged. Every command, option, job key and public name of that manual still exists, and every metric of its alerts except etcd's.
 The changelog mentioned only among the fixes that stored continuations lose their stated epsilon. That is now an upgrade note.
+
+## Installation
+
+A wheel and a local git URL each installed `[demo]` into a fresh environment that shared only PyTorch. `fedlap demo` then finished on two busy cores in 3 and 4 minutes,
+and lowered the held-out loss from 4.44 to 3.77 and 3.74. It printed "This model is unfinished: it has 0 of its job's 10 rounds" for the baseline that it exports, which is fixed.
+The first two tests of that passed without the fix, because the warning comes from a child process.
 
 ## Files as users save them
 
