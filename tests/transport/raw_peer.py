@@ -75,6 +75,11 @@ class RawPeer:
             self.tls.do_handshake()
         return self._outgoing.read()
 
+    def finish_handshake(self) -> bytes:
+        """Return the last flight, after reading the server's from the blocking socket."""
+        self._incoming.write(self.socket.recv(2**16))
+        return self.continue_handshake()
+
     def encrypt(self, plaintext: bytes) -> bytes:
         """Return `plaintext` in as few records as possible."""
         view = memoryview(plaintext)

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import errno
 import hashlib
+import select
 import socket
 import ssl
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -16,7 +18,7 @@ from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.logs import configure_logging
 from fedlap.transport import request_pacer
 from fedlap.transport.server import get_identity
-from fedlap.transport.tls import connection, listener
+from fedlap.transport.tls import connection, listener, loop_share
 from tests.support.cluster import create_http_client, wait_until
 from tests.transport.raw_peer import HEALTH_REQUEST, ROUTES, RawPeer, create_upload_header, read_reply
 
@@ -208,3 +210,57 @@ async def test_server_issues_no_session_ticket(servers, version):
     async with RawPeer(await servers.start_node(ROUTES), version) as peer:
         await peer.verify_upload(b"body")
         assert not peer.tls.session.has_ticket
+
+
+async def test_storm_is_served_although_each_iteration_of_the_event_loop_is_slow(servers, monkeypatch):
+    """An iteration takes 200 ms on the listener's clock, and a batch 1 ms."""
+
+    def read_clock():
+        clock.seconds += 0.001
+        return clock.seconds
+
+    async def count_iterations(is_done):
+        for iteration_count in range(1000):
+            if is_done():
+                return iteration_count
+            clock.seconds += 0.2
+            await asyncio.sleep(0)
+
+    node, clock = await servers.start_node(ROUTES), SimpleNamespace(seconds=0.0, monotonic=read_clock)
+    monkeypatch.setattr(loop_share, "time", clock)
+    peers = [RawPeer(node) for _ in range(300)]
+    for peer in peers:
+        servers.stack.enter_context(peer.socket).settimeout(30)
+        peer.socket.connect(("127.0.0.1", node.config.port))
+        peer.socket.sendall(peer.continue_handshake())
+    poller = select.poll()
+    for peer in peers:
+        poller.register(peer.socket, select.POLLIN)
+    assert await count_iterations(lambda: len(poller.poll(0)) == len(peers)) < 10
+    for peer in peers:
+        peer.socket.sendall(peer.finish_handshake() + peer.encrypt(HEALTH_REQUEST))
+    assert await count_iterations(lambda: len(poller.poll(0)) == len(peers)) < 12
+
+
+async def test_waiting_sockets_expire_behind_a_silent_peer(servers, monkeypatch):
+    node = await servers.start_node(ROUTES)
+    monkeypatch.setattr(listener, "_STARTS_PER_BATCH", 0)
+    monkeypatch.setattr(listener, "_MAX_WAIT_SECONDS", 0.05)
+    async with asyncio.timeout(30):
+        peers = [await asyncio.open_connection("127.0.0.1", node.config.port) for _ in range(3)]
+        for reader, writer in peers:
+            with contextlib.closing(writer):
+                assert await reader.read() == b""
+
+
+async def test_stale_waiting_socket_gives_way_before_a_connection(servers, monkeypatch):
+    monkeypatch.setattr(listener, "_get_max_connection_count", lambda: 4)
+    monkeypatch.setattr(listener, "_STALE_WAIT_SECONDS", 0.0)
+    node = await servers.start_node(ROUTES)
+    async with RawPeer(node) as peer, asyncio.timeout(30):
+        monkeypatch.setattr(listener, "_STARTS_PER_BATCH", 0)
+        waiting = [await asyncio.open_connection("127.0.0.1", node.config.port) for _ in range(8)]
+        for _, writer in waiting:
+            servers.stack.callback(writer.close)
+        assert await waiting[0][0].read() == b""
+        await peer.verify_upload(b"body")

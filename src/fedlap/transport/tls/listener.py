@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import resource
 import select
@@ -13,17 +14,24 @@ from typing import Any
 from OpenSSL import SSL
 
 from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS, TlsConnection
+from fedlap.transport.tls.loop_share import LoopShare
 from fedlap.transport.tls.session import RECORD_SIZE_BYTES
 from fedlap.transport.tls.workers import TransferWorkers
 
 _LISTEN_BACKLOG = 65_535  # The kernel caps it at net.core.somaxconn.
-_EVENTS_PER_CALLBACK = 64
+_EVENTS_PER_BATCH = 64
 # Handshakes queue separately, so that a burst of them does not delay established connections.
-_HANDSHAKES_PER_CALLBACK = 8
-_ACCEPTS_PER_CALLBACK = 128
-_STARTS_PER_CALLBACK = 16
+_HANDSHAKES_PER_BATCH = 8
+_ACCEPTS_PER_BATCH = 128
+_STARTS_PER_BATCH = 16
 # While handshakes queue up, new connections wait without TLS state, where a timeout wastes no work.
-_SATURATED_STARTS_PER_CALLBACK = 2
+_SATURATED_STARTS_PER_BATCH = 2
+# For LoopShare. An event costs several times its own time in the handler that it starts.
+_EVENT_TIME_FACTOR = 0.1
+_HANDSHAKE_TIME_FACTOR = 0.25
+# The newest sockets go first, so one that has waited for a second is unlikely to be served.
+_STALE_WAIT_SECONDS = 1.0
+_MAX_WAIT_SECONDS = 10.0
 _ACCEPT_RETRY_SECONDS = 0.5
 # This many saturate a link of 25 Gbit/s, and more would only contend for the interpreter lock.
 _MAX_WORKER_COUNT = 4
@@ -62,15 +70,14 @@ class TlsListener:
         self._divert_socket = divert_socket
         self._max_connection_count = _get_max_connection_count()
         self._sockets: list[socket.socket] = []
-        self._waiting: deque[tuple[socket.socket, Any]] = deque()
-        """Accepted sockets whose handshake has not started, with their peers' addresses, oldest first."""
-        self._handshake_starter: asyncio.Handle | None = None
+        self._waiting: deque[tuple[socket.socket, Any, float]] = deque()
+        """Sockets whose handshake has not started, with the peer's address and the time, oldest first."""
+        self._handshake_callback: asyncio.Handle | None = None
         self._loop = asyncio.get_running_loop()
-        for epoll, limit in (
-            (self.epoll, _EVENTS_PER_CALLBACK),
-            (self.handshake_epoll, _HANDSHAKES_PER_CALLBACK),
-        ):
-            self._loop.add_reader(epoll.fileno(), self._dispatch_events, epoll, limit)
+        self._handshake_share = LoopShare(_HANDSHAKE_TIME_FACTOR)
+        run_batch = functools.partial(self._dispatch_events, self.epoll, _EVENTS_PER_BATCH)
+        self._loop.add_reader(self.epoll.fileno(), LoopShare(_EVENT_TIME_FACTOR).run_batches, run_batch)
+        self._loop.add_reader(self.handshake_epoll.fileno(), self._schedule_handshakes)
 
     async def bind_addresses(self, host: str, port: int) -> None:
         """Listen on every address of `host`. "::" stands for all IPv6 and IPv4 addresses."""
@@ -104,8 +111,8 @@ class TlsListener:
         while self._sockets:
             self._loop.remove_reader(self._sockets[-1].fileno())
             self._sockets.pop().close()
-        if self._handshake_starter is not None:
-            self._handshake_starter.cancel()
+        if self._handshake_callback is not None:
+            self._handshake_callback.cancel()
         while self._waiting:
             self._waiting.pop()[0].close()
         connections = list(self.connections.values())
@@ -119,9 +126,11 @@ class TlsListener:
         for workers in (self.receivers, self.senders, self.inline_receivers, self.inline_senders):
             workers.close()
 
-    def _dispatch_events(self, epoll: select.epoll, max_event_count: int) -> None:
-        for descriptor, events in epoll.poll(0, max_event_count):
+    def _dispatch_events(self, epoll: select.epoll, max_event_count: int) -> bool:
+        """Return whether more may be ready."""
+        for descriptor, events in (ready := epoll.poll(0, max_event_count)):
             self.connections[descriptor].handle_events(events)
+        return len(ready) == max_event_count
 
     def _pause_accepting(self, listening_socket: socket.socket, reason: str) -> None:
         logger.warning("accept failed", extra={"error": reason})
@@ -130,24 +139,31 @@ class TlsListener:
 
     def _resume_accepting(self, listening_socket: socket.socket) -> None:
         if listening_socket in self._sockets:
-            self._loop.add_reader(listening_socket.fileno(), self._accept_connections, listening_socket)
+            run_batch = functools.partial(self._accept_connections, listening_socket)
+            self._loop.add_reader(
+                listening_socket.fileno(), LoopShare(_EVENT_TIME_FACTOR).run_batches, run_batch
+            )
 
-    def _accept_connections(self, listening_socket: socket.socket) -> None:
-        for _ in range(_ACCEPTS_PER_CALLBACK):
+    def _accept_connections(self, listening_socket: socket.socket) -> bool:
+        """Return whether more may be ready."""
+        for _ in range(_ACCEPTS_PER_BATCH):
             if not self._free_connection_slot():
-                return self._pause_accepting(listening_socket, "the connection limit is reached")
+                self._pause_accepting(listening_socket, "the connection limit is reached")
+                return False
             try:
                 plain_socket, peer_address = listening_socket.accept()
             except (BlockingIOError, ConnectionError):
-                return
+                return False
             except OSError as error:
-                return self._pause_accepting(listening_socket, str(error))
+                self._pause_accepting(listening_socket, str(error))
+                return False
             if self._divert_socket is None or not self._divert_socket(plain_socket):
                 self._queue_socket(plain_socket, peer_address)
+        return True
 
     def _free_connection_slot(self) -> bool:
         if len(self.connections) + len(self._waiting) >= self._max_connection_count:
-            if self.evictable_connections:
+            if self.evictable_connections and not self._is_oldest_abandoned(_STALE_WAIT_SECONDS):
                 next(iter(self.evictable_connections.values())).abort()
             elif self._waiting:
                 self._waiting.popleft()[0].close()
@@ -155,28 +171,47 @@ class TlsListener:
                 return False
         return True
 
-    def _queue_socket(self, plain_socket: socket.socket, peer_address: Any) -> None:
-        self._waiting.append((plain_socket, peer_address))
-        self._handshake_starter = self._handshake_starter or self._loop.call_soon(self._start_handshakes)
+    def _is_oldest_abandoned(self, max_wait_seconds: float) -> bool:
+        """Return whether a socket is waiting, and its peer has closed it or it exceeds `max_wait_seconds`."""
+        if not self._waiting:
+            return False
+        plain_socket, _, queued_at = self._waiting[0]
+        return self._loop.time() - queued_at >= max_wait_seconds or _has_peer_closed(plain_socket)
 
-    def _start_handshakes(self) -> None:
-        """Serve the newest connections first, and none whose peer has given up.
+    def _queue_socket(self, plain_socket: socket.socket, peer_address: Any) -> None:
+        self._waiting.append((plain_socket, peer_address, self._loop.time()))
+        self._schedule_handshakes()
+
+    def _schedule_handshakes(self) -> None:
+        self._handshake_callback = self._handshake_callback or self._loop.call_soon(self._run_handshakes)
+
+    def _run_handshakes(self) -> None:
+        self._handshake_callback = None
+        try:
+            self._handshake_share.run_batches(self._run_handshake_batch)
+        finally:
+            if self._waiting or self.handshake_epoll.poll(0, 1):
+                self._schedule_handshakes()
+
+    def _run_handshake_batch(self) -> bool:
+        """Start the newest connections first, and none whose peer has given up. Return whether more wait.
 
         In order of arrival, an overload would make every handshake outlast its peer's timeout.
         """
-        is_saturated = len(self.handshake_epoll.poll(0, _HANDSHAKES_PER_CALLBACK)) == _HANDSHAKES_PER_CALLBACK
-        while self._waiting and _has_peer_closed(self._waiting[0][0]):
+        is_saturated = self._dispatch_events(self.handshake_epoll, _HANDSHAKES_PER_BATCH)
+        while self._is_oldest_abandoned(_MAX_WAIT_SECONDS):
             self._waiting.popleft()[0].close()
-        for _ in range(
-            min(_SATURATED_STARTS_PER_CALLBACK if is_saturated else _STARTS_PER_CALLBACK, len(self._waiting))
-        ):
-            plain_socket, peer_address = self._waiting.pop()
+        start_count = min(
+            _SATURATED_STARTS_PER_BATCH if is_saturated else _STARTS_PER_BATCH, len(self._waiting)
+        )
+        for _ in range(start_count):
+            plain_socket, peer_address, _ = self._waiting.pop()
             if _has_peer_closed(plain_socket):
                 plain_socket.close()
             else:
                 plain_socket.setblocking(False)
                 TlsConnection(plain_socket, peer_address, self)
-        self._handshake_starter = self._loop.call_soon(self._start_handshakes) if self._waiting else None
+        return is_saturated or start_count > 0
 
 
 def _has_peer_closed(plain_socket: socket.socket) -> bool:

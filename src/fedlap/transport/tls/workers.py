@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import os
 import select
 import threading
@@ -10,11 +11,14 @@ import time
 from collections.abc import Callable
 from typing import ClassVar
 
+from fedlap.transport.tls.loop_share import LoopShare
+
 Step = Callable[[memoryview], bool]
 """Moves the bytes that are ready, using the thread's buffer. Returns True when the transfer is complete."""
 
 BUFFER_SIZE_BYTES = 2**20
-_STEPS_PER_CALLBACK = 16
+_STEPS_PER_BATCH = 16
+_INLINE_TIME_FACTOR = 0.1
 _BACKLOG_STEP_COUNT = 8
 
 
@@ -51,7 +55,8 @@ class TransferWorkers:
             thread.start()
         if not self._threads:
             buffer = memoryview(bytearray(BUFFER_SIZE_BYTES))
-            self._loop.add_reader(self._epoll.fileno(), self._run_ready_steps, buffer)
+            run_batch = functools.partial(self._run_ready_steps, buffer)
+            self._loop.add_reader(self._epoll.fileno(), LoopShare(_INLINE_TIME_FACTOR).run_batches, run_batch)
 
     @property
     def transfer_count(self) -> int:
@@ -107,9 +112,10 @@ class TransferWorkers:
         mean_seconds = (time.monotonic() - started_at) / len(self._threads)
         self.busy_seconds[self._direction] += mean_seconds
 
-    def _run_ready_steps(self, buffer: memoryview) -> None:
-        for descriptor, _ in self._epoll.poll(0, _STEPS_PER_CALLBACK):
+    def _run_ready_steps(self, buffer: memoryview) -> bool:
+        for descriptor, _ in (events := self._epoll.poll(0, _STEPS_PER_BATCH)):
             self._run_step(descriptor, buffer)
+        return len(events) == _STEPS_PER_BATCH
 
     def _run_step(self, descriptor: int, buffer: memoryview) -> None:
         failure = None
