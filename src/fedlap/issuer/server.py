@@ -6,7 +6,7 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
 from aiohttp import web
-from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector
+from prometheus_client import CollectorRegistry, Counter, Gauge
 
 from fedlap.issuer.attestation import AttestationVerifier
 from fedlap.issuer.challenges import Challenges
@@ -79,7 +79,6 @@ class Issuer:
         }
         self._verifier = _create_verifier(credentials)
         self.metrics = CollectorRegistry()
-        ProcessCollector(registry=self.metrics)
         self._replies = Counter("fedlap_issuer_replies", "Enrolments and renewals.", registry=self.metrics)
         Gauge("fedlap_issuer_devices", "Devices ever enrolled.", registry=self.metrics).set_function(
             lambda: registry.counters.device_count

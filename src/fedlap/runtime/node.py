@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Any
 
 import uvloop
-from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
+from prometheus_client import CollectorRegistry, Gauge
 
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
@@ -139,7 +139,6 @@ def _create_verifier(config: NodeConfig, credentials: NodeCredentials) -> TokenV
 
 def _create_registry(config: NodeConfig, credentials: NodeCredentials) -> CollectorRegistry:
     registry = CollectorRegistry()
-    ProcessCollector(registry=registry)
     expiry = Gauge(
         "fedlap_credential_expiry_timestamp_seconds",
         "When a credential that this process loaded expires.",

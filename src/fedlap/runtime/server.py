@@ -1,12 +1,21 @@
 """The HTTPS server of a node: its routes, health and metrics."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, Metric, generate_latest
+from prometheus_client import (
+    CONTENT_TYPE_LATEST,
+    CollectorRegistry,
+    Gauge,
+    Metric,
+    ProcessCollector,
+    generate_latest,
+)
 from prometheus_client.registry import Collector
 
 from fedlap.protocol.errors import UnavailableError
@@ -88,6 +97,8 @@ def create_monitoring_routes(
 ) -> list[web.RouteDef]:
     readiness = Gauge("fedlap_ready", "1 while /readyz succeeds.", registry=metrics)
     readiness.set_function(is_ready)
+    # It lists every open file, which would block a busy event loop. A stalled disk can fill the default pool.
+    process, process_thread = ProcessCollector(registry=None), ThreadPoolExecutor(1, "fedlap-metrics")
 
     async def get_health(request: web.Request) -> web.Response:
         return web.Response(text="ok\n")
@@ -98,8 +109,13 @@ def create_monitoring_routes(
         return web.Response(text="ok\n")
 
     async def get_metrics(request: web.Request) -> web.Response:
-        registry = _HealthCollector(metrics) if request[HEALTH_ONLY_KEY] else metrics
-        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+        def encode_metrics(collector: Collector) -> bytes:
+            return generate_latest(_HealthCollector(collector) if request[HEALTH_ONLY_KEY] else collector)
+
+        body = await asyncio.get_running_loop().run_in_executor(process_thread, encode_metrics, process)
+        return web.Response(
+            body=body + encode_metrics(metrics), headers={"Content-Type": CONTENT_TYPE_LATEST}
+        )
 
     return [
         web.get("/healthz", get_health, roles=PUBLIC),
