@@ -52,9 +52,10 @@ So the cores suffice: the servers used a sixth of them. The limits were elsewher
 - **The spool.** Each job claimed two rounds of the whole cluster, so three jobs got equal thirds, and the leader cut the main job's stripes. Quotas now follow each job's need.
   By calculation an aggregator needs 45 GB to refuse no early upload, and 27 GB for all stripes after a site's loss. These had 22.
 - **One event loop per aggregator.** With three aggregators left for 19,000 connected phones, a `/healthz` took 0.6 to over 6 s. The listener started at most 16 handshakes per iteration,
-  so 8,000 sockets whose peers had given up filled the connection limit, and 12,000 clients counted as absent. `/metrics` took 22% of one aggregator's samples, because it listed 17,000 open files for each poll of the restart. It now does so in a thread.
-- **The lost site's updates.** A third of rounds 4 and 5 came late, although the median upload had over 80 s of slack. The cause is not established. The spools of the other four were at their quotas.
-- **The returned site** got no upload in rounds 7 and 8, because a client keeps the site that it chose at its invitation.
-- **The start.** Round 1 counted from a cohort that was still filling, and round 2's period came from the fastest clients' reports.
+  so 8,000 sockets whose peers had given up filled the connection limit, and 12,000 clients counted as absent. `/metrics` took 22% of one aggregator's samples, because it listed 17,000 open files for each poll of the restart. It now does so in a thread,
+  and the listener gives each backlog a share of the time. With 200 ms per iteration, `experiments/aggregator/slow_loop.py` served 354 of 5,000 clients before that, and 3,650 after.
+- **The lost site's updates.** A third of rounds 4 and 5 came late, although the median upload had over 80 s of slack. The cause is not established. The other four aggregators held 6.5 to 6.9 GB each, near that job's quota of 7.3.
+- **The returned site** held no update in round 8, probably because a client keeps the site that it chose at its invitation.
+- **The start.** Round 1 had only 7,294 members. The first plan took the median training time for 139 s instead of 160, and round 2 then had 692 idle members.
 
 Importing and replicating the 6 GB model took 5 minutes before round 1. The fixes above have not run at this size.
