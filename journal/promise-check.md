@@ -311,6 +311,18 @@ A model that had written none of the product extended the check. It had been fai
 | Expiry | Tokens last 30 s, so urgent revocations are also retired during a run | An hour, which exercises neither |
 | Exclusion | A directed phase after the random faults, with no other fault | Random faults: a second one within 2 s legitimately halts commits, so no progress could be required |
 
+These runs had three cores. Each includes a restore, and none had a violation.
+
+| Commit | Coordinators; clients a round; other settings | Jobs; evaluations | Versions; beside another job's | Counted updates | Faults; at a commit step | Lost sites | Enrolment answers; revocations |
+|---|---|---|---|---|---|---|---|
+| Between 51cd4e73 and e4bedc87 | 3; 12; budget periods | 20; 5 | 85; 49 | 987 | 52; 14 | 2 | 961; 13 |
+| The same | 5; 8; updates of 1.5 MB | 18; 5 | 57; 10 | 415 | 48; 8 | 1 | 668; 10 |
+| ae9554fe | 3; 100 | 10; 3 | 59; 39 | 6,582 | 50; 0 | 2 | 2,005; 21 |
+| 405e83d1 | 5; 8; budget periods, updates of 1.5 MB | 15; 3 | 49; 25 | 335 | 66; 9 | 2 | 869; 9 |
+| dde31b2f | 3; 12 | 13; 3 | 51; 17 | 632 | 22; 4 | 1 | 521; 8 |
+
+With 100 clients a round, three cores commit so few versions that no fault met a commit step.
+
 One report was the checker's own: after a restore, the audit log attributes to the service the revocations that it recovers from the aggregators.
 
 ## Not covered

@@ -70,3 +70,26 @@ Another model reviewer, which wrote none of it, read the changed lines of these 
 | `aggregation_error` under a guarantee | **Weaker, and accepted.** The reference now has the job's own norms and divisor, so a step that is too short because of those, or of a small cohort, is no error. The old reference would count the intended weights as one. Rounding and omitted stripes still count, the limits are unchanged, and `main_job` still misses its own. The figures 0.16 and 0.14 are not comparable. The expected failure in `test_masked.py` keeps the old reference, so it is stricter than the goal |
 | "1% of a cohort can ruin the job", formerly 5% | A correction from a measurement, in the threat model's column *Can*. No promise changed. The former norms also lost all gain to 1% after 30 rounds, at a loss of 2.94 against 2.85. The goal is reported as missed |
 | Commit 6c0c0a62 | As strict. At 41b05ef the fleet model's `max_selection_factor` was the committed cohort, which keeps its limit of 1.3 under a new name. The limit of 1.95 is an additional one, on a figure that includes replacements |
+
+## From 57c312b3 to dde31b2f
+
+The same reviewer read every removed line of the tests, and the changes of the hash, the masks, the noise, the spool, the key holders' store and the commit. No goal or scenario changed, and it found no violation of P1, P2, P5 or P6.
+
+| Change | Why it keeps the promises |
+|---|---|
+| The update's hash | Only the order in which it finds the leaves' bounds changed. The audit still computes its own |
+| Masks through AES-GCM | They equalled the counter-mode stream in 1,500 random reads, consecutive or not |
+| The noise's own logarithm, sine and cosine | 2,000,000 values were within 4e-15 of NumPy's, and the extreme words give 13.4 and 0 |
+| Key holders stage changes and flush them together | Every verdict, release and sum of masks waits for a flush that includes its change. Every refusal confirms the leadership after one |
+| An empty reply to a release | It is sent only if the recorded selection equals the requested one, and the check words still verify the sum |
+| Masked words are added before the upload's digest is known | A failed upload is subtracted from its verified file, or the segment is rebuilt. A seal reads exactly its selection. The promise check passed with updates of 1.5 MB, which take this path |
+| A selection and its reduce are sent together, and the sums are written while they arrive | An aggregator serves no sum before the selection. The seal is recorded only after the whole blob is replicated, and before the release |
+| Compressed blobs between key holders | A batch of envelopes is compressed without anything that a client can change later, so its length is no repeatable query |
+
+| Changed check | Verdict |
+|---|---|
+| Those in [commit.md](commit.md), [funnel.md](funnel.md) and [issuer.md](issuer.md) | As strict. The mutations still plant the same bugs |
+| A completed device's trainer may take 5 s to hold the final version | Weaker, and accepted for private jobs. It now applies to jobs without noise too |
+| A field may be described in `openapi.yaml` instead of the protocol page | As strict: each field is still documented |
+| `test_repeated_losses_do_not_keep_a_round_open` | Its lower limit follows the shorter wait, and it has gained an upper one |
+| "The last cohorts spend the reserve" is no longer expected to fail | The known issue remains, **now without a test.** 121 random small jobs that started, 101 of them with the fewest clients that let them, all finished. So it is either fixed or rare |
