@@ -116,7 +116,8 @@ class Parties:
                 add_masks(mask_words, 0, [Mask(open_mask_seed(payload), sum_count, _DIGEST)])
                 mask_sums += copy_count * mask_words
         if job.masking is None:
-            return scheme.finalise_mean(sums, sum(contribution.weight for contribution in contributions))
+            weight = sum(contribution.weight for contribution in contributions)
+            return scheme.finalise_mean(sums, weight)[: job.count_parameters(round_number)]
         noise = generate_noise(job, job.spec.seed.to_bytes(32), round_number, 0, sum_count)
         mask_sums -= noise.astype(scheme.sum_dtype)
         return scheme.unmask_round(round_number, contributions, sums, mask_sums).mean
