@@ -45,6 +45,8 @@ demo and the simulation; the README and the performance page were written after 
 |  | [A norm per update](update-norms.md) |
 |  | [Rounds per client in a large fleet](rounds-per-client.md) |
 |  | [Rehearsing a job](rehearsal.md) |
+|  | [Hours and phone-hours to quality](hours-to-quality.md) |
+|  | [Harmful clients at the target's size](harmful-clients.md) |
 |  | [The key holders' records, and where their time goes](key-holder-records.md) |
 |  | [Budgets per period](budget-periods.md)
 |  | [The cost ledger: a set of releases, on disk](cost-ledger.md) |

@@ -29,8 +29,9 @@ Each row includes those above it that were kept.
 | Round 1 also demands spare members for those passes | 4 | 19.5% | No: a tested job that can finish then waits |
 | The first cohorts get no spare members that the budgets do not pay for | 6 | 19.1% | Yes |
 | The limit is not computed again for round 2 | 4 | 19.1% | Yes |
+| [A norm per update](update-norms.md), and the scheduler's later changes | 3 | 18.8% | Yes |
 
-The last four stop one or two rounds early. In the one that I traced, the limit rose once a fresh budget covered all remaining rounds, and the larger cohorts used up the first passes of the last two blocks.
+The last ones stop one or two rounds early. In the one that I traced, the limit rose once a fresh budget covered all remaining rounds, and the larger cohorts used up the first passes of the last two blocks.
 An exact answer needs each client's price per block, and a matching.
 
 ## Continuations behind queued jobs

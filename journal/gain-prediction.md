@@ -26,7 +26,7 @@ Exports store the sentence, and `verify` compares it, so jobs of earlier formats
 
 ## After the norms, and with more tokens
 
-The constants were fitted before [a norm per update](update-norms.md). I checked them against seven later [rehearsals](rehearsal.md), each with six or eight trained clients.
+The constants were fitted before [a norm per update](update-norms.md). I checked them against seven later [rehearsals](hours-to-quality.md), each with six or eight trained clients.
 They held, but the rule ignored `batch_size`. It now multiplies the steps by its root, as `local_steps` already counted: half of that exponent is the longer update, and half its better alignment.
 
 | Job | Final loss | Predicted before | Now |
@@ -36,7 +36,7 @@ They held, but the rule ignored `batch_size`. It now multiplies the steps by its
 | 6,500 of a million, epsilon 2, 300 rounds | 1.969 | 1.961 | 1.961 |
 | 60 rounds, with a tenure of 14 | 2.252 | 2.274 | 2.274 |
 | 60 rounds, with a tenure of 4 and 16 stripes | 2.189 | 2.168 | 2.168 |
-| 50 rounds of 20 steps | 2.168 | 2.148 | 2.148 |
+| 50 rounds of 20 steps | 2.174 | 2.148 | 2.148 |
 | 30 rounds, with `batch_size = 3` and 10 stripes | 2.228 | 2.332 | 2.220 |
 
 No run had a batch above 3. The rule assumes that clients have the chats to fill their rounds.

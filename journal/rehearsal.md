@@ -11,6 +11,8 @@
 | Sampled updates are encoded at the round's mean norm with all stripes. Each stripe's sum is then scaled to the norms of its real senders | Each at its own norm and width, which adds sampling noise that a real cohort does not have |
 | A second PyTorch model in each worker evaluates | The trainer's back end: drift needs logits, and two back ends must be judged alike |
 
+The fleet model's check-in times came from the global random generator, so two runs of one seed differed by up to 0.02 nats with two trained clients. The rehearsal now seeds it. The runs below were before that.
+
 ## Runs
 
 SmolLM2, 300 rounds, the noise of 100M-parameter blocks, delta 1e-6, seed 1 unless stated. Gain is relative to the [earlier reference](cohort-quality.md), which fell from 2.854 to 1.760.
@@ -55,8 +57,7 @@ The rest may come from the larger first pass or from the rehearsal's fewer token
 The default stays at 20 steps, or 2,560 tokens. That is already near the 3,072 of the rows above, and more than a phone with 13 chats has, so the leader [lowers it](fixed-work.md) for such a fleet.
 A larger default would leave a small cohort idle, because its noisy token count cannot justify a lower budget. A fleet with more chats should raise `batch_size`.
 
-The activation cache was not built or measured. It saves the forward pass below the trained block only for chats that the previous round trained too. A round's time must not depend on the chats, so it could shrink only if
-every phone repeated the same tokens for its whole stay. A phone with spare time and a warm cache has no further chats to spend it on. With stays of 8 rounds, an eighth of the modelled 22% is also lost to the first round.
+[Hours to quality](hours-to-quality.md) has the later runs, and the estimate for the activation cache.
 
 ## Harmful clients
 
@@ -74,4 +75,4 @@ The job is 6,500 of 1,000,000 at epsilon 2, with two honest trained clients. The
 
 **1% ruins the job, and the goal of keeping 90% of the gain is missed.** After one pass the damage is less than before. The 5% row comes from a mistake: that run gave 1% a limit about five times too large, which has the same effect on the sum.
 The cause is the blinding, three times the noise multiplier: 1% of the clients weigh a quarter of the honest ones, who mostly disagree with each other. [No limit on blinded sums](bugs/E3-harmful-clients.md) is much tighter, so the fix is a range proof.
-A stronger attack, such as a few huge values that the check does not sample, was not tried.
+These runs did not clamp the harmful sums. [Later ones](harmful-clients.md) do, and add a stronger attack.

@@ -5,7 +5,7 @@ That was wrong by a factor of three: under a guarantee a patch has 6 bits per tr
 
 ## The rule
 
-A stay of `t` rounds needs noise proportional to `sqrt(t)`, and costs `1 + c / t` times a round's bytes, where `c` is 6/26 of the block count: 7 for 30 blocks. The planner takes the `t` with the highest block rate per byte.
+A stay of `t` rounds needs noise proportional to `sqrt(t)`, and costs `1 + c / t` times a round's bytes, where `c` is 6/26 of the block count: 7 for 30 blocks. The planner first took the `t` with the highest block rate per byte, as below, and now takes that [per phone-hour](hours-to-quality.md#the-defaults).
 While noise limits the rate, that is `t = c`, at which the catch-up equals the rounds' own traffic. Once the rate reaches its cap, a longer stay wins, so a small model or a huge cohort keeps the 30 rounds.
 `t` is at least 7, which the check-in rate was sized for, and a budget pays for `1.5 t` rounds. The scheduler's catch-up budget follows `mean_rounds`. Otherwise the whole first cohort would run out in one round.
 

@@ -281,6 +281,18 @@ def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon, l
     assert sum(check_range(job, harmful) for _ in range(40)) < 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range check samples the words")
+def test_range_check_refuses_a_private_update_with_a_few_huge_values():
+    """journal/harmful-clients.md has what 0.1% of a cohort do with such updates."""
+    job = MaskedJob(2**18, privacy_epsilon=8, upload_bits=16, fleet_size=400)
+    payload, _ = job.encode_update(np.zeros(2**18, np.float32))
+    header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key
+    words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
+    words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :: 2**16] = 2 ** (header.ring_bits - 2)
+    harmful = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
+    assert sum(check_range(job, harmful) for _ in range(40)) < 4
+
+
 @pytest.mark.parametrize("settings", [{"clients_per_round": 4}, {"privacy_epsilon": 8}, {}], ids=str)
 def test_range_query_is_the_same_however_the_payload_is_split(settings, monkeypatch):
     monkeypatch.setattr("secrets.token_bytes", bytes)

@@ -1,0 +1,64 @@
+# Hours and phone-hours to quality
+
+**Problem.** The ratio counts steps, so it says nothing about how soon a model is good. The measure here is what the target job, 6,500 of a million at epsilon 2, needs to reach the held-out loss of release 0.4.0's 300-round job:
+2.156, with 2,000 of 20,000 at epsilon 8. The goal was a fifth of its hours and of its phone-hours.
+
+## What decides the rounds
+
+The gain grows by about 0.25 nats per factor e of the distance that the weights move, and the noise limits the distance per round. So the rounds are proportional to the noise per update, over the cohort's size.
+Phone-hours are rounds times the cohort, so a larger cohort saves hours and **no phone-hours**. Epsilon 2 at a delta of 1e-7 has 3.7 times the noise of epsilon 8, and a stay of 7 rounds for 42 recovers 2.4 of that. The rest must come from the client's speed.
+
+[Rehearsals](rehearsal.md) of SmolLM2 with the noise and transfers of 100M-parameter blocks, eight trained clients and one seed. Rounds take about 64 s.
+
+| Rounds | Tokens a round | Change | Loss at round 30 | Final loss | Phone-hours |
+|---|---|---|---|---|---|
+| 60 | 1,024 | The former plan: a tenure of 14, and 8 stripes | 2.409 | 2.252 | 11,600 |
+| 60 | 1,024 | A tenure of 4, and 16 stripes | 2.346 | 2.189 | 16,000 |
+| 60 | 1,024 | That, with twice the tolerated noise | 2.351 | 2.191 | 16,100 |
+| 60 | 1,024 | That, with a working copy that moves half as far | 2.342 | 2.196 | 16,000 |
+| 60 | 1,024 | That, with the blocks in descending order | 2.368 | 2.229 | 16,000 |
+| 60 | 1,024 | That, in ascending order | 2.354 | Stopped | |
+| 30 | 3,072 | A tenure of 7, and 10 stripes | | 2.228 | 6,300 |
+
+The rate, the working copy and the random order were already at their best. I had expected a monotone order to be neutral, as it is over ten passes, but over two the descending one costs 0.04.
+
+## The defaults
+
+| Default | Decision |
+|---|---|
+| Tenure | **Changed.** The planner took the highest block rate per byte, and now takes that per phone-hour. In the fleet model a client is invited for 1.50, 1.67 and 1.95 times its training at tenures of 14, 7 and 4, which is a standby of about two rounds per stay. The target job goes from 8 to 7 rounds, and a 60-round one from 9 to 7. At 8 steps they go from 10 to 7 and from 14 to 9 |
+| The shortest tenure, 7 | Kept. By those figures 4 saves a tenth of the phone-hours, but it nearly doubles a phone's download per update, and needs more stripes |
+| Stripes, 8 | Kept. More help only where the server rate is at its cap, which the default 20 steps do not reach. At 16, phones omit a sixth of the stripes, and an update exceeds 12 MB |
+| `local_steps`, 20 | Kept. Three times the tokens save only about 40% of the rounds, so short rounds would be better if transfers were free. But at 8 steps and 48 tokens a second the modelled phones send half of their stripes, and the round takes 26 s instead of 21 |
+
+The shorter tenure costs 5% more phone time per update and a third more phones, for 15% less noise.
+
+## The result
+
+The default job, with 20 steps of 128 tokens and eight trained clients:
+
+| Rounds | Final loss, by seed | Drift |
+|---|---|---|
+| 50 | 2.171, 2.166, 2.184 | 0.41, 0.42, 0.49 |
+| 60 | 2.132 | 0.48 |
+| 50, on a Q4_0 base, which starts at 3.040 | 2.264 | 0.37 |
+
+Between the two, the job reaches 2.156 after about **55 rounds**. The 4-bit base gains 0.78 nats against 0.68, and starts 0.19 higher. Eight trained clients understate a real cohort's gain, so the rounds are an upper estimate.
+
+The times are derived, as tokens over speed, and phone-hours are those times the invited phones. The fleet model invites 12,300 for the target job, and 2,940 for 2,000 of 20,000; I took the latter for the release too.
+
+| | Release 0.4.0: 300 rounds of 1,024 tokens | Now: 55 rounds of 2,560 | Times less |
+|---|---|---|---|
+| SmolLM2, counted tokens per client-second of shipped clients on one machine | 222 | 865, with the engine on Q4_0 | |
+| Hours; phone-hours | 0.38; 1,130 | 0.045; 560 | 8.5; **2.0** |
+| The 3B layout: tokens per core-second, and the assumed ratio | 20, at 1.9 | 49, at 1.1 | |
+| Hours; phone-hours, estimated | 8.1; 23,800 | 0.88; 10,800 | 9; **2.2** |
+
+**The hours meet the goal, and the phone-hours miss it.** The job trains 2.2 times fewer tokens per phone at 3.9 times the speed, but invites 4.2 times the phones. The rounds are those of the 16-bit base, although the speed is that of Q4_0.
+The two jobs differ in epsilon: at epsilon 8, the same million phones would need about a quarter of the cohort for the same noise, and so meet the goal. That job was not rehearsed.
+
+## The activation cache, estimated
+
+With a monotone order, a phone that repeats its tokens can skip the forward pass below the trained block. On the 3B layout that is 26% of a mean step, and 22% over a stay of 7 rounds.
+1.28 times the tokens save about a tenth of the rounds. The descending order, whose cache stays exact, lost 0.04 nats above, which is a fifth of the rounds. The ascending one was 0.01 behind after a pass, and its cache goes stale
+as the blocks below are corrected. So the net gain is under a tenth, for a second schedule and a new entry point of the engine. It was not built.
