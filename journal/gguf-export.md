@@ -39,6 +39,11 @@ The command has no chats. It takes the projection of the stored change on the jo
 - the loss that `noise_sensitivity` predicts for the error, over the job's measured gain, if that is significant. It predicted 0.015, 0.068 and 0.081 nats, where 0.009, 0.052 and 0.062 were lost;
 - 0.3 times the error's squared norm over the change's. The measured factors were 0.29, 0.04 and 0.01. This one constant is fitted to one model.
 
+## Speed
+
+On the 3B layout with 4 stripes, `--type Q8_0` took 108 s. Most of it was NumPy's temporaries of whole tensors. Chunks of 65,536 values gave 89 s and the same bytes, and four threads over blocks, with chunks of 262,144, gave 45 s.
+In the base's type, only the groups that changed become floats. A refusal still writes a whole file for each type that it tries.
+
 ## Signing
 
 A rounded file cannot be checked against the manifest without the base and the exact values. Recomputing it in `verify` would need both, and bit-equal arithmetic on every platform.

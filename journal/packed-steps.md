@@ -20,3 +20,19 @@ A packed step takes no further chat once it fills half of its timeout. A templat
 
 **The meter** still times 128 tokens, and subtracts the fixed cost that a step of 8 tokens shows. Timing 384 tokens would cost 60% of a round at every load, instead of 20%.
 Its random tokens share no prefix, so real chats are faster than it says. The opposite error would be worse: the service takes unfilled budgets for a lack of chats, and would shorten rounds again and again.
+
+## Against release 0.4.0
+
+The runs alternated on the same 4 cores of a busy Zen 5, with 3 clients. Release 0.4.0 had the 16-bit model, one coordinator and 6 rounds, and its tokens were logged in a copy of its trainer, from round 2 on.
+
+| | Tokens per client-second | `effective_ratio` | `time_ratio` |
+|---|---|---|---|
+| Release 0.4.0 | 222, 239 | 1.45, 1.44 | 1.35, 1.30 |
+| The engine before these changes, 30 rounds, not alternated | 732 | 1.15 | 1.75 |
+| With them, 30 rounds | 864, 867, 885 | 1.23, 1.21, 1.20 | 1.36, 1.44, 1.88 |
+
+That is 3.6 to 4.0 times the tokens. **The ratio misses its goal of 1.10,** and packing made it worse: T is measured on fully packed steps, while a round's last third has smaller ones.
+In a profile, gradients fill 91% of the trainer's time. Tokenising, the paired evaluation and the two writes of a block take about 2% each. The first round's start and the last upload add about 3%.
+
+**The first measurement still decides a round's length.** In the third run, clients overestimated their steps from the start and no probe differed by the margin of 1.5, so rounds were long and trained 1.57 budgets.
+The cause was not found. Nothing is wasted while a client has chats left.

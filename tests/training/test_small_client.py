@@ -16,15 +16,17 @@ from tests.training import test_job_commands
 from tests.training.test_job_commands import run_command
 
 JOB_TEXT = "rounds = 4\nclients_per_round = 2\nmin_updates = 2\nlocal_steps = 3\n"
+# docs/device.md says that an app may omit these packages.
+PROGRAM = """
+sys.modules.update(dict.fromkeys(["huggingface_hub", "hf_xet", "fsspec", "rich", "pygments"]))
+from fedlap.cli.main import main; main()
+"""
 cluster = test_job_commands.cluster
 
 
 @pytest.fixture
 def command(tmp_path_factory):
-    return [
-        *create_small_client_command(tmp_path_factory, "from fedlap.cli.main import main; main()"),
-        "client",
-    ]
+    return [*create_small_client_command(tmp_path_factory, PROGRAM), "client"]
 
 
 @pytest.mark.parametrize("is_private", [False, True])
