@@ -58,7 +58,7 @@ Each change by itself, at 2,600 x 2.7M in 12 s, two rounds each, with an earlier
 | Segments of 2^17 words, which fit the second-level cache | Worse: 9.0-9.3 ms, and verdicts 4 s late. Every call releases the interpreter lock and waits for it again | No |
 | Segments of 2^20 words | No difference | No |
 | Numba kernels for the range check's sampling | 865 to 600 µs in a fresh process, probably page faults, because it is 147 µs after larger allocations. No difference in the server | No |
-| AES-GCM's keystream, which is CTR's from block 2 | 14 GB/s alone. It cannot seek, so segments could not run in parallel. Not built | No |
+| AES-GCM's keystream, which is CTR's from block 2 | 14 GB/s alone. It cannot seek, so segments could not run in parallel | [Later](commit-pipeline.md#masks-and-noise) |
 
 That first driver was a wrong guess. It kept any number of requests in flight, so at 26,000 updates it measured its own TLS handshakes, with verdicts 6 to 23 s late.
 An aggregator keeps one request of each kind in flight, and paced uploads all end at the deadline.
