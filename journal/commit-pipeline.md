@@ -10,7 +10,7 @@ The scenarios and scripts are in `experiments/commit-pipeline/`.
 
 A masked commit has three replicated writes, and no two can overlap. The sums must be durable before the release, the release before any mask is served, and the version before its announcement.
 With the freeze and the reduce that is five round trips, or 0.4 s at 80 ms. Key holders that lead from another site add two. The last update's verdict precedes all of them,
-and takes two more: to the key holders, and their write. Each write has 12 fsyncs in series, which took about 30 ms here.
+and takes two more: to the key holders, and their write. Each write has 12 fsyncs in series, by a reading of the code, and took about 40 ms beyond its round trip.
 
 | Step | What it waited for | Change |
 |---|---|---|
@@ -29,12 +29,12 @@ and takes two more: to the key holders, and their write. Each write has 12 fsync
 | The first four changes | 1.82 s | 0.25 | 0.55 | 0.01 | 0.16 | 0.20 | 0.35 | 0.03 | 0.18 |
 | All, but with the two leaders at different sites | 2.36 s | 0.03 | 0.42 | 0.01 | 0.19 | 0.21 | 0.57 | 0.15 | 0.18 |
 
-The last round of each run had no competing load, and took 1.3, 1.0 and 1.2 s up to the replication. `shared_fleet.toml` at full size, before the change to the release,
-had a median of 2.7 s through a lost site and a rolling restart. A run of 12 rounds without them had 1.8 s.
+The last round of each run had no competing load, and took 1.3, 1.0 and 1.2 s without the announcement. `shared_fleet.toml` at full size, before the change to the release,
+had a median of 2.7 s through a lost site and a rolling restart. A run of 12 rounds with one job and no fault had 1.8 s.
 
 **The cost** is more requests and writes: the three key holders took 9.1 CPU ms per update before, and 11.8 and 11.4 afterwards.
 
-`distant_blocks.toml` commits 200 MB blocks at 150 ms and 1 Gbit/s in a median of 2.0 s. The leader's first two commits take 5.8 and 2.9 s, on cold connections.
+`distant_blocks.toml` commits 200 MB blocks at 150 ms and 1 Gbit/s in a median of 2.0 s. The leader's first two commits take 5.8 and 3.0 s, on cold connections.
 
 ### Not built
 
