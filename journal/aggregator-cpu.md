@@ -1,6 +1,6 @@
 # The aggregator's CPU time per update
 
-The goals for all servers are 0.10 CPU seconds per default update and 0.25 per update of 50 MB. [masked-roofline.md](masked-roofline.md) has the earlier work.
+The goals for all servers are 0.10 CPU seconds per default update and 0.25 per update of 50 MB. [masked-roofline.md](masked-roofline.md) has the earlier work, and [single-pass-ingest.md](single-pass-ingest.md) the later.
 
 **Every figure comes from a busy machine**, at a load average of 15 to 75 on 32 virtual cores, and includes about 10% for the emulated links.
 AES-256-GCM ran at 2.0 GB/s there, against 3.6 when it is idle.

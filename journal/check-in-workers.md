@@ -43,3 +43,6 @@ The event loop allows 4,000 a second on more cores.
 | Workers | 6.30 s | 83 ms | 14% |
 
 Rounds before the storm took up to 6.35 s. So jobs this small need no workers; a storm beside cohorts of thousands is not measured.
+
+With the OpenSSL of [tls-records.md](tls-records.md), four cores answered 3,011, 3,098 and 3,187 check-ins a second, at 1.18 to 1.26 CPU ms each, while simulations ran on the machine's other cores.
+On two cores of a busy host, three alternating runs took 1.36, 1.28 and 1.40 ms before that change, and 1.28, 1.05 and 1.20 after it.

@@ -42,3 +42,25 @@ The third run's aggregators used 0.61 cores each on average. A commit, measured 
 first client sees it, took 11.9 s in the median against a goal of 6 s at p99; the leader's own figure was 5 to 9 s. We did not profile where that time goes. It is
 hidden at T = 60 s, and would not be at 20 s. More aggregators divide their part. The key holders' leader is one process that opens every envelope, so its
 0.5 ms each is a limit of about 120,000 updates a minute that no added node lifts.
+
+## A slow event loop
+
+With three aggregators left for 19,000 phones, each held 8,000 accepted sockets whose peers had given up, and 12,000 clients became absent. A request for the metrics took 200 ms of
+every iteration of the event loop. The listener started 2 to 16 handshakes and read 64 connections per iteration, so four iterations a second set its throughput. It also reaped abandoned sockets
+only up to the first live one.
+
+Each queue now runs further batches for a share of the time that its backlog has waited: 0.25 for handshakes and 0.1 for the others, for at most 50 ms. A fixed time per iteration would either be too
+short for such a loop, or delay the requests of a fast one. Waiting sockets expire after 10 s.
+
+| [slow_loop.py](experiments/aggregator/slow_loop.py), one run each | Served of 5,000 | Open descriptors at the end |
+|---|---|---|
+| One batch per iteration | 354 | 4,410 |
+| Shares of time | 3,650 | 139 |
+
+The rate of `benchmarks/check_ins.py` did not change: 1,404 and 1,311 before, 1,344 and 1,383 after, on two cores.
+
+## Equal quotas for unequal jobs
+
+Three jobs with 11, 3.4 and 3.4 GB per round and aggregator got 7.3 GB each of a 22 GB spool, so the leader cut the large job's stripes while the spool held 7 GB. A job's demand was two rounds of
+the whole cluster's uploads, which always exceeded an equal share. It is now one round of this aggregator's part, which gives 13.6, 4.2 and 4.2 GB (computed).
+The reserve for the oldest round stays at 1.5 shares: a refusal costs a retry, whereas too small a reserve drops all uploads of the next round.
