@@ -105,7 +105,8 @@ async def test_replica_starts_with_a_damaged_inode_of_a_referenced_blob(
                 assert sum(service._replica.fetcher.fetched_count for service in services) == expected_count
 
 
-async def test_read_error_during_a_download_starts_a_repair(tmp_path, monkeypatch):
+@pytest.mark.parametrize("repeat_count", [1, 10_000], ids=["one_record", "transfer"])
+async def test_read_error_during_a_download_starts_a_repair(tmp_path, monkeypatch, repeat_count):
     def read_vector(descriptor, buffers, offset):
         if Path(f"/proc/self/fd/{descriptor}").readlink() == path:
             raise OSError(errno.EIO, os.strerror(errno.EIO))
@@ -115,9 +116,9 @@ async def test_read_error_during_a_download_starts_a_repair(tmp_path, monkeypatc
     monkeypatch.setattr(Scrubber, "run", lambda _: asyncio.Event().wait())
     async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
-        path = leader.blobs.get_path(digest := leader.blobs.write_blob(b"version"))
+        path = leader.blobs.get_path(digest := leader.blobs.write_blob(b"version" * repeat_count))
         await leadership.write(b"state", [digest])
-        path.write_bytes(b"damaged")
+        path.write_bytes(b"damaged" * repeat_count)
         monkeypatch.setattr(os, "preadv", read_vector)
         follower = next(service for service in services if service is not leader)
 

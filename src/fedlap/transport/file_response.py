@@ -9,7 +9,7 @@ from aiohttp import ETag, web
 from fedlap.protocol.errors import NotFoundError
 from fedlap.transport.tls.connection import get_connection
 from fedlap.transport.tls.session import RECORD_SIZE_BYTES
-from fedlap.transport.tls.transfers import FileTransmission
+from fedlap.transport.tls.transfers import FileTransmission, read_file_range
 
 
 async def send_file(
@@ -48,14 +48,23 @@ async def send_file(
             status, headers["Content-Range"] = 206, f"bytes {start}-{stop - 1}/{size_bytes}"
         if request.method == "GET" and size_bytes <= RECORD_SIZE_BYTES:
             # One write with the headers costs less than setting up a transfer.
-            FileTransmission.total_sent_bytes += stop - start
-            return web.Response(status=status, headers=headers, body=file.read()[start:stop])
+            return web.Response(status=status, headers=headers, body=_read_body(file.fileno(), start, stop))
         response = web.StreamResponse(status=status, headers=headers)
         response.content_length = stop - start
         await response.prepare(request)
         if request.method != "HEAD":
             await _send_range(request, file.fileno(), start, stop)
         return response
+
+
+def _read_body(descriptor: int, start: int, stop: int) -> bytes:
+    """Report a read error as a transfer does: as the cause of a ConnectionResetError, which is temporary."""
+    try:
+        body = bytes(read_file_range(descriptor, memoryview(bytearray(stop - start)), start))
+    except OSError as error:
+        raise ConnectionResetError(str(error)) from error
+    FileTransmission.total_sent_bytes += len(body)
+    return body
 
 
 def _matches_etag(tag: ETag, etag: str) -> bool:

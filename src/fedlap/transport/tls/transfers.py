@@ -203,6 +203,10 @@ class FileTransmission(_Transfer):
         return not self.remaining_bytes
 
     def _read_file(self, buffer: memoryview) -> memoryview:
-        if os.preadv(self._descriptor, [buffer], self._stop - self.remaining_bytes) < len(buffer):
-            raise IntegrityError(f"the file ends before offset {self._stop}")
-        return buffer
+        return read_file_range(self._descriptor, buffer, self._stop - self.remaining_bytes)
+
+
+def read_file_range(descriptor: int, buffer: memoryview, offset: int) -> memoryview:
+    if os.preadv(descriptor, [buffer], offset) < len(buffer):
+        raise IntegrityError(f"the file ends before offset {offset + len(buffer)}")
+    return buffer
