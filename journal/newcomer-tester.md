@@ -28,7 +28,7 @@ Both ran as written, from `key-holder init` to the second month's delta. So did 
 
 ## The manual's length
 
-It had 27,048 words. About 4,500 went to pages beside the code, because neither an operator nor the author of a client needs them daily: the servers' arithmetic, the patch coder,
+It had 27,048 words. About 4,700 went to pages beside the code, because neither an operator nor the author of a client needs them daily: the servers' arithmetic, the patch coder, plain updates,
 the export formats, the scenario keys, the client's speed heuristics, the guide to the vectors and the procedures after a theft. The rest lost only about 600, net of the new definitions: mostly fixes that `cluster status` prints anyway.
 The guarantees keep every promise and limit. The limits' reasons are [here](limits-without-a-fix.md).
 
