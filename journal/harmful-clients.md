@@ -25,8 +25,8 @@ Release 0.4.0 ran its own benchmark with the same attacks added. Cells are the f
 |---|---|---|---|---|
 | None | 2.357 | 2.364 | 2.364 | 2.364 |
 | One, sparse | 2.696, 32% | 2.644, 43% | 2.362, 100% | 2.364, 100% |
-| 0.1%, sparse | | | 2.636, 45% |  |
-| 1%, sparse | | | |  |
+| 0.1%, sparse | | | 2.636, 45% | 2.408, 91% |
+| 1%, sparse | | | | 4.562, ruined |
 | 0.1%, dense | | | 2.346, 104% | |
 | 0.3%, dense | | | | 2.386, 95% |
 | 1%, dense | 5.420, ruined | | 2.603, 51% | 2.541, 64% |
@@ -34,6 +34,10 @@ Release 0.4.0 ran its own benchmark with the same attacks added. Cells are the f
 | The dense limit, in mean norms | 39 | 35 | 35 | 29 |
 
 Larger norms therefore did not make it worse than the release. Two trained clients overshoot, and a weak dense attack then acts as a lower rate, so the rows near 100% flatter the job.
+The two runs with a sparse 0.1% differ by more than their clamps do, so a few unlucky weights probably decide it.
+**The 300-round job is still ruined by a dense 1%,** only later: its loss was 2.64, 2.67 and 2.92 after 30, 60 and 90 rounds, where I stopped it. Without the clamp and the shorter tenure it was 2.68, 3.07 and 5.67.
+
+In the regression of `benchmarks.privacy.harmful_updates` at epsilon 8, five sign-flipped clients of 99 now end at 0.058 against the honest 0.024. They ended at 0.16 against 0.032 before the norms and the clamp.
 
 ## The clamp
 
@@ -62,7 +66,7 @@ The key holders' information about an honest update is `32 / f^2` a round for a 
 | 1.5, as without noise | 5 | 115 |
 
 The third row would about meet the goal against the dense attack in a short job. I did not take it: a job at epsilon 2 would then show the key holders as much as one at epsilon 8, a total limit would no longer bound what they see,
-and the sparse attack would still ruin the job with a tenth of those clients.
+and a sparse 1% would still ruin the job.
 
 | Also rejected | Why |
 |---|---|

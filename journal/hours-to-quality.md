@@ -31,7 +31,8 @@ The rate, the working copy and the random order were already at their best. I ha
 | Stripes, 8 | Kept. More help only where the server rate is at its cap, which the default 20 steps do not reach. At 16, phones omit a sixth of the stripes, and an update exceeds 12 MB |
 | `local_steps`, 20 | Kept. Three times the tokens save only about 40% of the rounds, so short rounds would be better if transfers were free. But at 8 steps and 48 tokens a second the modelled phones send half of their stripes, and the round takes 26 s instead of 21 |
 
-The shorter tenure costs 5% more phone time per update and a third more phones, for 15% less noise.
+From 10 to 7 rounds, the tenure costs 5% more phone time per update and a third more phones, for 15% less noise.
+The 300-round job of 8 steps, at a delta of 1e-7, had a loss of 2.074 after 240 rounds, where I had to stop it. At 1e-6 and the former tenure it had 2.073 there, and ended at 81% of the reference's gain. So the tenure about pays for the smaller delta.
 
 ## The result
 
@@ -42,6 +43,7 @@ The default job, with 20 steps of 128 tokens and eight trained clients:
 | 50 | 2.171, 2.166, 2.184 | 0.41, 0.42, 0.49 |
 | 60 | 2.132 | 0.48 |
 | 50, on a Q4_0 base, which starts at 3.040 | 2.264 | 0.37 |
+| 50, where phones keep a median of 13 chats | 2.176 | 0.40 |
 
 Between the two, the job reaches 2.156 after about **55 rounds**. The 4-bit base gains 0.78 nats against 0.68, and starts 0.19 higher. Eight trained clients understate a real cohort's gain, so the rounds are an upper estimate.
 

@@ -57,5 +57,7 @@ The masked uploads, which hold no information, scattered from 0.483 to 0.516. [A
 
 ## Not measured
 
+The whole tenure with [a norm per update](update-norms.md). Its first two rounds gave the operator's sums an AUC of 0.503, the key holders 0.511 ± 0.016, and the unmasked control 0.994.
+
 A model that the operator crafted to amplify a secret, and local steps that move the weights. The run at 2,000 clients had a higher server rate (24) than the
 planner now permits, which affects only the versions that the clients trained on.

@@ -46,3 +46,7 @@ Making slow clients send more was tried in the fleet model, with 200 of 2,000 cl
 
 Two other fixes were not built. Fast clients could weight each stripe by the inverse of its senders' share, but with equal noise on all stripes, equal weights give the most signal. Random stripes per client would remove the bias between stripes,
 and with it the format in which a shorter update is a prefix. With the default `upload_bits`, no modelled client omitted a stripe.
+
+Two more were calculated from the widths of the table's first row, whose stripes lack a share of their step with an RMS of 0.17. A narrow update pays for the whole norm, and could be scaled up to it: that recovers 5% of the signal,
+but the leading stripes then overshoot, and the RMS stays 0.17. Dividing a block's summed passes by their senders would keep the noise cancelling, but the last stripe would get 1.5 times the noise for no more signal.
+Only a first stripe that differs between clients, with that scaling, brings the shortfall down to about 0.07.
