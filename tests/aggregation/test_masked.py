@@ -270,7 +270,7 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
 )
 @pytest.mark.parametrize("level_count", [6, 13])
 def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon, level_count):
-    """benchmarks/privacy/harmful_updates.py ends at about 5 times the honest loss with 13 clipping levels."""
+    """benchmarks/privacy/harmful_updates.py ends at over twice the honest loss with five such clients."""
     job = MaskedJob(2**12, clients_per_round=99, rounds=40, fleet_size=990, privacy_epsilon=epsilon)
     payload, _ = job.encode_update(np.zeros(2**12, np.float32))
     header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key
