@@ -237,3 +237,13 @@ def test_an_undone_extension_without_replacements_does_not_delay_the_deadline():
     machine.handle_event(events.ClientsClassified(set(machine.client_ids)), deadline - 1)
 
     assert (machine.decide_action(deadline - 1), machine.deadline) == ("announce", deadline)
+
+
+@pytest.mark.parametrize(("delivered_count", "expected"), [(9, "seal"), (3, "announce")])
+def test_a_new_leader_extends_no_round_before_distant_aggregators_can_answer(delivered_count, expected):
+    machine, start_time = create_machine(11), DEADLINE + 3
+    machine.handle_event(events.PreviousRoundClosed(), start_time)
+    for count, now, action in ((3, start_time, "wait"), (delivered_count, start_time + 1.5, expected)):
+        progress = events.ProgressReported(set(machine.client_ids[:count]), has_unknown_losses=True)
+        machine.handle_event(progress, now)
+        assert machine.decide_action(now) == action

@@ -340,6 +340,9 @@ class RoundMachine:
             self._extended_at = None if self._extended_at is None else now
         is_abandoned = self._is_abandoned(now)
         is_due = is_abandoned or (self.deadline is not None and now >= self.deadline)
+        if self.progress.has_unknown_losses and self.phase == "collecting":
+            # A distant aggregator answers a new leader later than the others, and may hold enough updates.
+            is_due &= now >= self._oldest_since + compute_stall_timeout(self._period_seconds) / 2
         if self._count_updates() >= min_updates:
             self._reason = self._describe_seal()
         elif self.phase == "extended" or is_due:
