@@ -21,6 +21,8 @@ The figures of the fleet model are means of three or six seeds. Repeated means d
 | A commit of `faults` took 5 s after a partition | aiohttp restarts its read timer if a body ends while a paused connection resumes. The timer expires in the pool, and the next request fails at once. The follower then asked the partitioned peer | The client stops the timer at the end of each body | 4 s per occurrence, which was one failover in two of a small scenario |
 | Invited time was 21 s per update in a small `shared_fleet` | 5% of a cohort stood by, although rotation supplies spare clients in every round | Only a square-root margin remains | Model: 1.52 T to 1.47 T, for 0.01 of the ratio |
 | The same | The catch-up budget was credited at a commit, and a large fleet spent it within a second | Rotation invites in the last 0.3 periods before a client would be too late. A budget that one round leaves may be spent at any time | Model: 0.012 T. Its fleet is too small to spend the budget at once |
+| The same | Replacements were invited at once, half a period before their selection | They wait too, for as many clients as were spare in the previous round's window, which is now 0.15 periods | Model, with 60,000 phones: both deferrals together save 0.04 T |
+| A round that lost its cohort replaced more members than it needed | A member that was released for the next cohort counted as absent in its last round. Its lost update was not awaited either | It counts as present while it checks in | Model: the selection factor of that fault is 1.95 in three seeds, instead of up to 1.98 |
 | `hard_fleet` and `realistic` lost 0.04 and 0.02 to fairness | With 4-bit uploads a slow processor gains nothing from a skipped round | Its tenure shrinks with the share of a round that it can train | Model: 1.172 to 1.127 and 1.072 to 1.061. `slow_compute_share` fell from 0.20 to 0.16 and 0.19. Default uploads leave that share at 1 for most clients |
 
 Part of the fourth and fifth rows was the model's own fault: it planned a client's first round without the pace that a real client has after one step. It now also forgets estimates between windows, as the emulator does.
@@ -32,7 +34,11 @@ A partition at the seal of `three_sites` delayed its round by 1.4 periods: 3.6 s
 The next round waited for 16 s more. Even without the needless waits, the delay would be 1.1 periods, for a quarter of one round's work.
 
 The wait now ends two thirds of a period after the deadline, and does not begin if the median resend would end later. Unknown losses count only while a round has fewer updates than usual.
-With default uploads every resend fits. With 4-bit uploads, a site that is lost at the seal costs its updates of that round.
+With default uploads every resend should fit. With 4-bit uploads, a site that is lost at the seal costs its updates of that round.
+
+**That did not shorten the delay:** the next run measured 1.23 and 1.29 periods. A smaller run showed the likely cause. Half a second after its election the leader had heard only its own site's aggregators, counted fewer than
+`min_updates` and extended the round. An extended round waits for `clients_per_round` updates, whatever the limit above. A new leader now gives the others half a stall timeout.
+By that run's times the delay becomes about 0.75 periods. Only a unit test has confirmed the change.
 
 ## Rejected
 
@@ -45,11 +51,38 @@ With default uploads every resend fits. With 4-bit uploads, a site that is lost 
 | The square of the step share for the tenure | `hard_fleet` 1.115, with `slow_compute_share` 0.15 |
 | A step share that includes the client's own link | The same ratio, with `slow_link_share` 0.195 instead of 0.21 |
 
-Three options were rejected without a run:
+Four options were rejected without a run:
 
 - **Storing rates between tasks.** A phone may be on another network, and its catch-up measures the present one.
 - **Replacing members that turn out to be absent.** It would gain 4% of the updates, but one that had seen its assignment would exceed the selection factor.
+- **Releasing a member when it has delivered its last update.** It would save about 1 s of invited time per update in `shared_fleet`, but that member would not resend after an aggregator's crash.
 - **A narrow first upload.** Seeded clients know no rate in round 1. `hard_fleet` needs 100 of its 130 full-width uploads, which takes 4 T, or 0.04 of its ratio. Fewer stripes would change the result of every short job.
+
+## Measured
+
+Real processes with shaped links, each scenario's own seed and one run, unless stated. Goals are in parentheses, and **bold** marks a miss. Every run had a selection factor of at most 1.3 and no violation.
+The runs on 9 to 12 cores were side by side on an otherwise idle machine with 32, at 405e83d1. The others were on six cores, or three, of a busy machine. None has the last fix of the failover.
+
+| Scenario | Cores | `effective_ratio` | `counted_work` | Other goals |
+|---|---|---|---|---|
+| `short_tasks` | 11 | 0.976 (1.10) | 0.999 (0.93) | 8.8 client-seconds (10), discarded 0.042 (0.12), slow links 0.217 (0.20). Slow processors have 0.19. It uses 7 cores |
+| `three_sites`, 41 of 45 rounds | 12 | **1.163** (1.10) | **0.923** (0.95) | Fault delays 0.18, **1.23, 1.29, 0.76** (0.75), commit 2.1 s (3) |
+| `dead_replica`, with the first five changes | 3 | 1.022 (1.08) | 0.992 (0.97) | Longest round 7.4 s (12) |
+| `realistic` | 9 | 1.033 (1.06) | **0.936** (0.94) | Discarded **0.074** (0.07), 166 kB down (170), coverage 0.83 (0.78), slow links 0.224 (0.21), slow processors 0.160 (0.15), 3.1 bits (2.8) |
+| `faults` | 6 | **1.081** (1.08) | 0.983 (0.96) | Median round 4.04 s (4.1), longest 12.4 s (13). It was 1.100 with only the first five changes |
+| `hard_fleet`, before the deferred replacements | 6 | 1.143 (1.15) | 0.948 (0.92) | Slow links **0.193** (0.20), 1.9 bits (1.5). Before all changes: **1.203**, 0.929, **0.181** |
+| `hard_fleet`, seed 7 | 11 | **1.236** | 0.952 | Slow links 0.206, 1.9 bits. Its rounds were not examined |
+| `uniform`, with the first five changes | 3 | 1.015 (1.02) | 1.000 (0.99) | Duty 0.998 (0.97), 4.0 bits (3.5) |
+| `few_examples` | 6 | | | `time_ratio` 0.976 (1.05), longest round 4.9 s (8), participation 1.00 (0.98) |
+
+The only comparison with the scheduler before the forecast is 120 rounds of `realistic` on six cores: 3d5b1d17 measured 1.223 with counted work 0.890, and the first five changes 1.085 with 0.927.
+Each ran under its own emulator, once.
+
+**Open:**
+
+- With 4-bit uploads, the plan expects 0.03 more counted work than it gets, because it credits slow clients with a narrower upload than they send. `realistic` has the time to trade for it.
+- Dropouts alone discard about 0.063 of `realistic`'s work, by calculation: a phone that vanishes also loses its previous round's upload.
+- Two runs planned their first rounds with a training time that was 10 to 13% too short, probably because the fastest clients report first.
 
 ## Few chats
 

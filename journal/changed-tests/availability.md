@@ -7,4 +7,4 @@
 | Tests on the fleet model | No limit changed. Patches scale with the trained values, private rounds have their public times, a catch-up has one request per block, a client can train an older open round, and `max_selection_factor` counts replaced members | The model follows the emulator more closely |
 | `test_repeated_losses_do_not_keep_a_round_open` | The seal comes between 1 s and one period after the deadline. It was later than a period, without an upper limit | The wait for lost updates [ends after two thirds of a period](../scenario-goals.md#waiting-for-lost-updates) |
 | `test_saturation_limits_the_clients_that_catch_up` | The clients check in late in the round. The counts are the same | Rotation invites no client just after a commit |
-| `test_a_job_that_just_enough_clients_can_pay_for_finishes[the last cohorts spend the reserve]` | No longer expected to fail | That job now finishes. The cohort limit is still an estimate |
+| `test_a_job_that_just_enough_clients_can_pay_for_finishes[the last cohorts spend the reserve]` | No longer expected to fail | That job now finishes, and none of 132 neighbouring fleets stops after its start. The cohort limit is still an estimate, which the coordinator's README states instead of the known issues |
