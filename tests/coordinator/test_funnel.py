@@ -5,13 +5,14 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.aggregation.fleet.fleet_sample import ALL_JOBS, FleetSample
 from fedlap.cli.display import format_status
 from fedlap.cli.fleet import format_funnel
 from fedlap.coordinator.funnel.census import classify_fleet, classify_known_clients
 from fedlap.coordinator.funnel.summary import FailureSummaries, create_funnel, summarise_failures
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
+from fedlap.protocol.fleet_messages import ClientContact
 from fedlap.protocol.operator_messages import JobStatus, RefusalSummary
 from fedlap.protocol.privacy import BudgetReport
 from fedlap.protocol.statistics import JobQuality
@@ -143,3 +144,17 @@ def test_only_a_large_summary_is_reused_and_only_briefly(client_count, expected_
         counts.append(refusal.client_count)
         record_reports(fleet, [ClientReport("new", check_in)])
     assert counts == expected_counts
+
+
+@pytest.mark.parametrize("is_rejection_first", [False, True])
+def test_a_new_leader_knows_a_revoked_client_s_attributes_from_any_aggregator(is_rejection_first):
+    former, later, leader = FleetSample(), FleetSample(), FleetSample()
+    former.record_report(
+        ClientReport("phone", CheckIn(attributes={"locale": "de"}), token_id="id"), None, 0, 1.0
+    )
+    later.record_contact(ClientContact("phone", "id", rejection="revoked"), 2.0)
+    leader.apply_revocations({"subject:phone"}, 1)
+    for sample in (later, former) if is_rejection_first else (former, later):
+        leader.merge_snapshot(sample.create_snapshot(3.0), 3.0)
+
+    assert leader.get_failed_clients(ALL_JOBS, "revoked").values["phone"].attributes == {"locale": "de"}

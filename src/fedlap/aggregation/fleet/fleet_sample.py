@@ -201,8 +201,11 @@ class FleetSample:
             sample = self.present if job_id is None else self.measured.setdefault(job_id, ClientSample())
             sample.raise_bit_count(part.bit_count)
             for client in part.clients:
+                client = replace(client, seen_at=client.seen_at + now)
                 if not self.is_revoked(client.client_id, client.token_id):
-                    _merge_client(sample, replace(client, seen_at=client.seen_at + now))
+                    _merge_client(sample, client)
+                elif job_id is None:
+                    self._record_failure(ALL_JOBS, "revoked", client)
         for job_id, parts in snapshot.failures.items():
             for code, part in parts.items():
                 self._open_failure_sample(job_id, code).raise_bit_count(part.bit_count)
@@ -218,8 +221,14 @@ class FleetSample:
         """Replace the client's earlier failure in `job_id`. A `reason_code` of None only deletes it."""
         for sample in self.failures[job_id].values() if job_id in self.failures else ():
             if (known := sample.values.get(client.client_id)) is not None:
+                # An aggregator that has only rejected the client's token does not know its attributes.
+                attributes = client.attributes or known.attributes
                 if known.seen_at > client.seen_at:
+                    sample.values[client.client_id] = replace(
+                        known, attributes=known.attributes or attributes
+                    )
                     return
+                client = replace(client, attributes=attributes)
                 del sample.values[client.client_id]
         if reason_code is not None:
             sample, max_bit_count = self._open_failure_sample(job_id, reason_code), self.present.bit_count
