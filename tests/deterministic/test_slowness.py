@@ -238,8 +238,9 @@ def test_padded_seal_that_needs_many_stall_timeouts_ends(monkeypatch):
         await wait_for_more_versions(cluster, 3, 3 * 315.0)
         assert pad_spy.call_count >= 3
 
+    # All clients but client-5 prefer one aggregator, so only a cohort with that client has two sums to pad.
     settings = Settings(
-        is_masked=False, rounds=9, train_seconds=2.0, aggregator_count=2, parameter_count=2**16
+        rounds=9, train_seconds=2.0, clients_per_round=6, aggregator_count=2, parameter_count=2**16
     )
     check_schedule(run_schedule, settings)
 
