@@ -127,6 +127,13 @@ def run_partial_fleet(rounds, block_count, population, present_count, cohort_siz
         pytest.param((5, 4, 140, 28, 14, 14), id="no client to spare for the first block"),
         pytest.param((10, 4, 294, 153, 14, 13), id="exhausted clients are still invited in the last round"),
         pytest.param((24, 12, 104, 11, 4, 3), id="the last cohorts spend the reserve"),
+        pytest.param(
+            (8, 2, 220, 17, 11, 5),
+            id="no budget is left for the last round",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the cohort limit is an estimate"
+            ),
+        ),
     ],
 )
 def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):
