@@ -113,6 +113,26 @@ A quarter were the simulator's polls for the leader's epoch, which the launcher 
 Rounds of a minute or more now have four exchanges a second with each aggregator instead of ten.
 Heartbeats, registrations and leases are 50 requests a second. They set the time of a failover, and were left alone.
 
+## The whole, against 41b05ef
+
+Three alternating runs of each commit on an idle 32-core machine, with three rounds of 200 MB blocks. Both scenarios ran side by side, and the newer commit has all other changes of the release too.
+The dense one is `large_blocks.toml` with 66 phones and 16 s of training. The default one has 210 phones and 15 s, and its updates grew from 3.3 to 4.1 MB between the commits.
+
+| | Dense, 41b05ef | Dense, now | Default, 41b05ef | Default, now |
+|---|---|---|---|---|
+| Median commit, s | 2.13, 2.00, 5.08 | **1.59, 1.67, 1.51** | 0.77, 0.76, 0.77 | **0.51, 0.55, 0.54** |
+| Of that: reduce, store sums, unmask, build, replicate | 0.49, 0.34, 0.22, 0.69, 0.26 | 0.42, 0.23, 0.29, 0.32, 0.21 | 0.07, 0.05, 0.02, 0.49, 0.07 | 0.08, 0.07, 0.04, 0.23, 0.06 |
+| Aggregators, CPU ms per update | 399, 388, 454 | 183, 189, 172 | 35, 35, 36 | 27, 27, 26 |
+| Coordinators | 97, 95, 112 | 83, 86, 81 | 17, 17, 18 | 13, 13, 13 |
+| Key holders | 84, 84, 103 | 91, 92, 89 | 13, 14, 14 | 16, 16, 16 |
+| Key holders' peak RSS, MiB | 672, 691, 904 | 944, 952, 966 | 224, 222, 224 | 259, 259, 259 |
+
+The dense commit misses its goal of 1.2 s. Four of its steps each move 65 MB or more through one event loop's TLS client, one after the other. Replicating the sums and the master while they are written would save
+up to 0.4 s, and needs a transfer of a blob whose digest is not known yet.
+
+**The key holders did not get cheaper,** despite their faster kernels, and they use more memory. In a profile, masks and noise were a fifth of their leader's time. The rest was one replicated write per update or two,
+and idle requests. Why that rose against 41b05ef was not isolated. Holding verdicts back while the deadline is far would save most of those writes, and is the next thing to try.
+
 ## Bytes between sites
 
 Bytes per counted update in `wide_sites.toml`, as bodies and request headers, counted at the servers. They include the traffic that depends only on time.
