@@ -93,3 +93,5 @@ The same reviewer read every removed line of the tests, and the changes of the h
 | A field may be described in `openapi.yaml` instead of the protocol page | As strict: each field is still documented |
 | `test_repeated_losses_do_not_keep_a_round_open` | Its lower limit follows the shorter wait, and it has gained an upper one |
 | "The last cohorts spend the reserve" is no longer expected to fail | The known issue remains, **now without a test.** 121 random small jobs that started, 101 of them with the fewest clients that let them, all finished. So it is either fixed or rare |
+| The padded seal has a cohort of six | As strict, by a second model's reading. The seed, the limit and the three pads stay, the job is still plain by default, and both parts remain small enough to be padded |
+| A lost disk readmits no revoked device, without `--urgent` | Stricter, by the same reading. It keeps the acceptance before the revocation, adds the refusal after it, and leaves the checks of the lost disk unchanged |
