@@ -136,6 +136,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Scaling out the aggregators, and what breaks at ten times the phones](scaling.md) |
 |  | [The first masked run of the main job](main-job.md) |
 |  | [The four runs on separate machines, with noise](release-runs.md) |
+|  | [The figures of releases 0.3.0 and 0.4.0](figures-of-earlier-releases.md) |
 |  | [The README's job on real input](real-input.md) |
 |  | [The README's job with paired evaluation](readme-job.md) |
 |  | [Three collapses under 20,000 clients](overload.md) |

@@ -10,9 +10,12 @@
 | **Divide by reader** | `docs/` has what a user does and decides. A component's complete rules are in a README beside its code, the proxies' set-up beside their files, and methods beside the benchmarks |
 
 The division **moved** about 10,500 words and deleted few, so the project's total did not fall. The protocol's field tables repeated the message types' docstrings, and those now generate the descriptions in `openapi.yaml`.
-The byte formats and the protocol stay in `docs/`, because a port needs every line of them. They are a third of it.
+The protocol and a masked update's formats stay in `docs/`, because a port needs every line of them.
 
 The key holders' answer is now an *unmasking*, and a job with noise a *private job*. The code still has `Release` and `guarantee`, which are stored and sent under those names.
+
+A [model tester](newcomer-tester.md) then followed the pages as a newcomer, and moved about 4,700 more words, among them the patch coder and the servers' arithmetic.
+The figures of earlier releases [moved to the journal](figures-of-earlier-releases.md). The README and `docs/` then had about 21,100 words.
 
 ## What running the walkthroughs found
 

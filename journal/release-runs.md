@@ -1,7 +1,7 @@
 # The four runs on separate machines, with noise
 
 **Problem.** Release 0.2.0 measured 1.086 for the main job, with a default that leaked, and 1.286 at the real block size. The goals for 0.3.0 add epsilon 8,
-ten server cores, and ten times the fleet. [docs/performance.md](../docs/performance.md#on-separate-machines) has the figures; this entry has the commits, the failures and the causes.
+ten server cores, and ten times the fleet. [Another entry](figures-of-earlier-releases.md#on-separate-machines) has the figures; this entry has the commits, the failures and the causes.
 
 The plan was one frozen commit. Two runs failed on their first attempt and needed fixes, so each ran on the newest commit at its start:
 
