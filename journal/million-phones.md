@@ -120,3 +120,26 @@ Without overload there is little growth. In 260 rounds of a small fleet, a worke
   If that write was a TLS handshake that had just been cancelled, nobody awaited it. A script reproduced it in 4 of 45 orders of the two events. The worker ignores that error.
 - One full run had two violations of P2: an update of round 1 was answered `counted`, and not listed. Its records were not kept. A late repetition that was answered after the phone had moved to another job
   was recorded for that job, which gives this finding. The record now names the update's job.
+
+## The first 60 rounds
+
+One run of the unchanged `shared_fleet.toml` with `--set rounds=60`, on commit 211e4489 and a quiet 32-core machine, with synthetic trainers. Both faults fired, and the audit found nothing.
+It was not alternated with the earlier commit, nor was that commit's product run under the new emulator. Three runs of 57c312b3 with 14 rounds, all jobs and both faults had ratios of 1.56, 1.80 and 1.75.
+
+| | Measured | Goal |
+|---|---|---|
+| `effective_ratio` | 1.015 | 1.05 |
+| `max_other_job_ratio` | 1.019, with 59 of 59 and 49 of 50 rounds | 1.10 |
+| `counted_work`, `discarded_work` | 0.969, 0.072 | 0.95, 0.10 |
+| `client_seconds_per_update` | 16.9 | 18 |
+| Delay of the site's loss, and of the rolling restart | 0.23, 0.77 periods | 1.0 |
+| `slow_link_share`, `slow_compute_share` | 0.244, 0.201 | 0.22, 0.18 |
+| Peak memory of a coordinator, and of a key holder | 354, 280 MiB | 512 MiB |
+| `commit_seconds.p50` | 2.0 s | |
+
+The first 16 rounds took 190 s, and 187 s in one run without the other jobs, both at a counted work of 0.98. The other jobs had their first assignments after 5, 14 and 19 s.
+The fleet took 14.1 cores and the servers 6.1. The machine was 35% idle, and 22% with a site down, when the four aggregators' event loops were up to 89% busy.
+Its anonymous memory was 18 GB in round 24 and in round 58. The audit and report took 42 s. All 300 rounds have not been run at this size.
+
+The worst rounds were 41 and 42, with a counted work of 0.82, just after the coordinators' restarts. The restart's delay depends on the order: if the second coordinator to stop is a follower, it does not wait for
+a due commit, and the two outages can add up to about a period. The two key holders' restarts can do the same.
