@@ -119,6 +119,29 @@ async def test_large_blob_arrives_in_ranges_and_resumes_after_a_failed_one(
     assert len(range_sizes) > (19 if failing_index is None else failing_index)
 
 
+async def test_prefetched_blobs_arrive_in_ranges_while_another_write_announces_its_own(
+    tmp_path, monkeypatch, envelopes
+):
+    async def record_and_download(http, url, writer, size_bytes):
+        if url.endswith(min(digests)):
+            await is_written.wait()
+        await download_rest(http, url, writer, size_bytes)
+        sizes.add(size_bytes)
+
+    sizes, is_written, download_rest = set(), asyncio.Event(), network.download_rest
+    monkeypatch.setattr(network, "download_rest", record_and_download)
+    monkeypatch.setattr(network, "MAX_ATTACHED_BYTES", 0)
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digests = [leader.blobs.write_blob(os.urandom(size_bytes)) for size_bytes in (2000, 3000)]
+        prefetch = asyncio.create_task(leadership.prefetch_blobs(digests))
+        await wait_until(lambda: sum(bool(item._replica._prefetched_blobs) for item in services) == 2)
+        await leadership.write(b"state", [leader.blobs.write_blob(os.urandom(1000))])
+        is_written.set()
+        await prefetch
+    assert sizes == {1000, 2000, 3000}
+
+
 @pytest.mark.parametrize("is_first_stalled", [False, True])
 async def test_large_blob_crosses_to_a_site_once(tmp_path, monkeypatch, is_first_stalled):
     """The leader is distant from both followers, which share a site."""

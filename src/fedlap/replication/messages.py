@@ -155,7 +155,7 @@ class Envelope(Message, frozen=True):
     blobs: tuple[bytes, ...] = ()
     """The small ones of its `added_blobs`, each in the zlib format."""
     blob_sizes: dict[Digest, Count] = msgspec.field(default_factory=dict)
-    """Of the others, in bytes."""
+    """Of the others, or of those of a Prefetch, in bytes."""
 
 
 class ReplicaState(Message, frozen=True):

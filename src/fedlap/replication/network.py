@@ -25,6 +25,7 @@ from fedlap.replication.messages import (
     REPLICA_PATH,
     Accept,
     Envelope,
+    Prefetch,
     Query,
     Record,
     ReplicaState,
@@ -42,6 +43,7 @@ from fedlap.storage.partial_blobs import PartialBlobs
 _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
 _QUERY_TIMEOUT_SECONDS = 3.0
 _ROUND_TRIP_SAMPLE_COUNT = 64
+_MAX_BLOB_SIZE_COUNT = 1024
 MAX_ATTACHED_BYTES = 2**20
 NEAR_COPY_TIMEOUT_SECONDS = 2.0
 _NEAR_COPY_POLL_SECONDS = 0.05
@@ -96,6 +98,7 @@ class HttpNetwork:
         """The record that each peer last reported or acknowledged."""
         self._attached_positions: dict[str, tuple[int, int]] = {}
         self._blob_sizes: dict[str, int] = {}
+        """The latest sizes that a distant leader has announced."""
 
     def get_round_trip_seconds(self, peer_id: str) -> float:
         return min(self._round_trips[peer_id], default=0.0)
@@ -104,17 +107,22 @@ class HttpNetwork:
         try:
             if isinstance(request, Accept):
                 return await self._send_record(peer_id, request)
-            return await self._send_envelope(peer_id, Envelope(request))
+            envelope = Envelope(request)
+            if isinstance(request, Prefetch) and self.get_round_trip_seconds(peer_id) >= MIN_DISTANT_SECONDS:
+                envelope = await asyncio.to_thread(self._attach_blobs, envelope, request.blobs, 0)
+            return await self._send_envelope(peer_id, envelope)
         except FedlapError as error:
             is_refused = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
             raise (PeerStoppedError if is_refused else UnavailableError)(f"{peer_id}: {error}") from error
 
     async def unpack_envelope(self, envelope: Envelope, own_record: Record) -> Request:
         """Return the request, after storing the blobs that it came with."""
+        if envelope.blob_sizes:
+            sizes = [*self._blob_sizes.items(), *envelope.blob_sizes.items()]
+            self._blob_sizes = dict(sizes[-_MAX_BLOB_SIZE_COUNT:])
         if isinstance(request := envelope.request, Accept):
             if envelope.record_delta is not None:
                 request = replace(request, record=apply_delta(own_record, envelope.record_delta))
-            self._blob_sizes = envelope.blob_sizes or self._blob_sizes
             # The replica downloads what is missing, and reports the disk's error then.
             with contextlib.suppress(OSError):
                 store = self.partial_blobs.store
@@ -143,7 +151,9 @@ class HttpNetwork:
             and self.get_round_trip_seconds(peer_id) >= MIN_DISTANT_SECONDS
         ):
             self._attached_positions[peer_id] = record.position
-            envelope = await asyncio.to_thread(self._attach_blobs, envelope, request.added_blobs)
+            envelope = await asyncio.to_thread(
+                self._attach_blobs, envelope, request.added_blobs, MAX_ATTACHED_BYTES
+            )
         if (base := self._peer_records.get(peer_id)) is not None:
             header = replace(request, record=EMPTY_RECORD, added_blobs=())
             with contextlib.suppress(ConflictError):
@@ -157,12 +167,13 @@ class HttpNetwork:
             self._peer_records[peer_id] = record
         return reply
 
-    def _attach_blobs(self, envelope: Envelope, digests: Iterable[str]) -> Envelope:
+    def _attach_blobs(self, envelope: Envelope, digests: Iterable[str], max_bytes: int) -> Envelope:
+        """Attach the smallest blobs, up to `max_bytes` in all, and the sizes of the others."""
         store, sizes, blobs = self.partial_blobs.store, {}, list[bytes]()
         with contextlib.suppress(FedlapError, OSError):
             sizes = {digest: store.get_path(digest).stat().st_size for digest in digests}
             for digest in sorted(sizes, key=sizes.__getitem__):
-                if sum(map(len, blobs)) + sizes[digest] <= MAX_ATTACHED_BYTES:
+                if sum(map(len, blobs)) + sizes[digest] <= max_bytes:
                     blobs.append(store.read_blob(digest))
                     del sizes[digest]
         return replace(envelope, blobs=tuple(map(_compress_blob, blobs)), blob_sizes=sizes)
