@@ -1,6 +1,7 @@
 """No behaviour of a trainer changes a time, a pace or a step count that the operator sees."""
 
 import asyncio
+import contextlib
 import threading
 import time
 
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 
 from fedlap.client.trainer import CallCancelledError, StepTimes
+from fedlap.protocol.errors import IntegrityError
 from tests.client.scheduled_client import (
     LOCAL_STEPS,
     CancellableTrainer,
@@ -142,3 +144,44 @@ async def test_correction_is_not_overwritten_by_a_round_that_starts_in_its_grace
         await collection
 
     assert np.array_equal(trainer.blocks[1], expected_bits)
+
+
+@pytest.mark.parametrize("fault", [0.0, None, CallCancelledError])
+@use_virtual_clock
+async def test_invalid_reference_causes_a_resync_with_or_without_a_held_out_loss(tmp_path, fault):
+    """The operator can name any stored blob as a reference, and its tokenizer decides which chats encode."""
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        add_fault(trainer, "evaluate_held_out", fault)
+
+        with pytest.raises(IntegrityError):
+            await client.train_round(reference_blocks={0: client.store.add_blob([bytes(10_002)])})
+
+
+@contextlib.asynccontextmanager
+async def load_client_with_invalid_revision(directory, trainer):
+    """Yield a client whose writes end before their scheduled time, and a blob that is no block."""
+    add_fault(trainer, "write_block", 0.1)
+    async with load_client(directory, trainer) as client:
+        del trainer.write_block
+        yield client, client.store.add_blob([bytes(10_002)])
+
+
+@pytest.mark.parametrize("overrun_seconds", [-0.5, 0.3])
+@use_virtual_clock
+async def test_next_round_reports_a_failed_write_whenever_the_last_step_ends(tmp_path, overrun_seconds):
+    async with load_client_with_invalid_revision(tmp_path, trainer := MeasuredTrainer()) as (client, digest):
+        add_fault(trainer, "finish_round", (await client.train_round()).seconds + overrun_seconds)
+        first_round = await client._run_steps()
+        await client.learner.write_block(0, digest)
+        results = await asyncio.gather(first_round, await client._run_steps(), return_exceptions=True)
+
+    assert [isinstance(result, IntegrityError) for result in results] == [False, True]
+
+
+@use_virtual_clock
+async def test_write_reports_its_own_failure_if_every_round_is_collected(tmp_path):
+    async with load_client_with_invalid_revision(tmp_path, MeasuredTrainer()) as (client, digest):
+        await client.train_round()
+
+        with pytest.raises(IntegrityError):
+            await client.learner.write_block(0, digest)

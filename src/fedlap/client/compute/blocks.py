@@ -110,11 +110,14 @@ class TrainerBlocks:
         self._fingerprints[block] = compute_fingerprint(self._trainer.read_block(block))
 
     def evaluate_pair(self, reference_blocks: Mapping[int, Revision]) -> LossPair | None:
-        """See RoundPlan.reference_blocks. It writes each twice, and a provisional block four times."""
-        if (loss := self._evaluate_with({})) is None:
+        """See RoundPlan.reference_blocks. It writes each twice, and a provisional block four times.
+
+        The reference comes first, because the operator sees its IntegrityError, which no chat may prevent.
+        """
+        if (reference_loss := self._evaluate_with(reference_blocks)) is None:
             return None
-        reference_loss = self._evaluate_with(reference_blocks) if reference_blocks else loss
-        return None if reference_loss is None else LossPair(loss, reference_loss)
+        loss = self._evaluate_with({}) if reference_blocks else reference_loss
+        return None if loss is None else LossPair(loss, reference_loss)
 
     def start_check(self) -> ModelCheck:
         """Return a comparison of all blocks with what was written, for another thread to run."""

@@ -59,7 +59,9 @@ class ScheduledCalls:
         self._next_probe_time = time.monotonic() + probe_seconds / _MAX_PROBE_TIME_SHARE
         self._real_step_seconds = deque([0.0], maxlen=2)
         """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
-        self._error: BaseException | None = None
+        self._call_count = 0
+        self._errors: deque[tuple[int, BaseException]] = deque()
+        """Those that are yet to be raised, each with the number of its call."""
         self._uncollected_rounds: set[Future[RoundOutput | None]] = set()
 
     def cancel_queued_rounds(self) -> None:
@@ -67,11 +69,15 @@ class ScheduledCalls:
             future.cancel()
 
     async def write_block(self, write: Callable[[], None]) -> None:
-        """`write` also runs if the thread becomes free only after its time."""
-        end_time = time.monotonic() + self.schedule.write_seconds
+        """`write` also runs if the thread becomes free only after its time.
+
+        Behind an uncollected round its start depends on the data, so the next round raises its error.
+        """
+        end_time, is_queued = time.monotonic() + self.schedule.write_seconds, bool(self._uncollected_rounds)
         self._submit_call(write)
         await sleep_until(end_time)
-        self._raise_error()
+        if not is_queued:
+            self._raise_error(self._call_count)
 
     async def unload_model(self, unload: Callable[[], None], unload_seconds: float) -> bool:
         """Return whether `unload` has ended. The time also covers a running call and a probe."""
@@ -118,11 +124,16 @@ class ScheduledCalls:
 
         async def collect_result() -> RoundOutput | None:
             try:
-                return self._take_result(plan, clock, await clock.wait_for_collection(), future)
+                collection_time = await clock.wait_for_collection()
+                result = _get_ready_result(future)
+                self._apply_probe(collection_time)
+                self._raise_error(call_number)
+                return self._choose_output(plan, clock, collection_time, result)
             finally:
                 cancel_round()
 
         self._uncollected_rounds.add(future := self._submit_call(run_round))
+        call_number = self._call_count
         try:
             await clock.run_steps()
         except asyncio.CancelledError:
@@ -131,13 +142,10 @@ class ScheduledCalls:
         result = _get_ready_result(future)
         return PendingRound(result.step_count if result else started_count, collect_result)
 
-    def _take_result(
-        self, plan: RoundPlan, clock: RoundClock, collection_time: float, future: Future[RoundOutput | None]
+    def _choose_output(
+        self, plan: RoundPlan, clock: RoundClock, collection_time: float, result: RoundOutput | None
     ) -> RoundOutput | None:
         """Return None if the round left too little time for training, whatever the data."""
-        result = _get_ready_result(future)
-        self._apply_probe(collection_time)
-        self._raise_error()
         duration_seconds = collection_time - clock.start_time
         probe_start_time = self._probe.latest_start_time if self._probe else math.inf
         if (
@@ -163,8 +171,8 @@ class ScheduledCalls:
             return 0.0
         self._next_probe_time = now + self._probe_seconds / _MAX_PROBE_TIME_SHARE
         self._probe = SpeedProbe(self._measure_steps, self.schedule.steps, now + delay_seconds)
-        run_probe = partial(self._call_hiding_errors, self._probe.run_unless_started)
         self._submit_call(self._probe.run_once)
+        run_probe = partial(self._call_hiding_errors, self._probe.run_unless_started, self._call_count)
         asyncio.get_running_loop().call_later(delay_seconds, self._probe_thread.submit, run_probe)
         return self._probe_seconds
 
@@ -191,9 +199,10 @@ class ScheduledCalls:
         )
 
     def _submit_call(self, function: Callable[[], ResultT]) -> Future[ResultT | None]:
-        return self._thread.submit(self._call_hiding_errors, function)
+        self._call_count += 1
+        return self._thread.submit(self._call_hiding_errors, function, self._call_count)
 
-    def _call_hiding_errors(self, function: Callable[[], ResultT]) -> ResultT | None:
+    def _call_hiding_errors(self, function: Callable[[], ResultT], call_number: int) -> ResultT | None:
         """Keep an error that needs a resync. Only log one that the data may have caused."""
         try:
             return function()
@@ -203,11 +212,13 @@ class ScheduledCalls:
             if self._is_private and not isinstance(error, IntegrityError | NotFoundError):
                 logger.error("the trainer raised %s", type(error).__name__, exc_info=error)
             else:
-                self._error = error
+                self._errors.append((call_number, error))
         return None
 
-    def _raise_error(self) -> None:
-        """Raise the error of any earlier call."""
-        if (error := self._error) is not None:
-            self._error = None
-            raise error
+    def _raise_error(self, last_call_number: int) -> None:
+        """Raise the first error of the calls up to `last_call_number`, and discard their others."""
+        errors = []
+        while self._errors and self._errors[0][0] <= last_call_number:
+            errors.append(self._errors.popleft()[1])
+        if errors:
+            raise errors[0]
