@@ -193,3 +193,15 @@ def test_client_without_jinja_names_what_it_cannot_encode(tmp_path, monkeypatch)
     (tmp_path / TABLE_FILE_NAME).unlink()
     with pytest.raises(InvalidInputError, match=r"no compiled chat template.*\[train\]"):
         ClientEncoder(tmp_path, 64, isolates_jinja=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the operator's vocabulary decides the tokens")
+def test_tokens_that_a_small_client_trains_do_not_depend_on_a_word(tmp_path):
+    write_table(tmp_path, create_tokenizer())
+    tokenizer = create_tokenizer()
+    tokenizer.add_tokens(["7381"])
+    tokenizer.save_pretrained(tmp_path)
+    encoder = ClientEncoder(tmp_path, 64, isolates_jinja=True)
+
+    chats = ({"messages": create_messages("My PIN?", pin)} for pin in ("7381", "1234"))
+    assert len({sum(len(ids) for ids, _ in encode_chat(encoder, chat)) for chat in chats}) == 1
