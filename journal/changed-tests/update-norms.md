@@ -14,3 +14,4 @@
 | `tests/key_holder/service.py` | An update has the norm of a client that took every earlier round | The full norm in every round is no longer affordable |
 | `tests/deterministic/checks.py`, `benchmarks/promise_check/refusals.py` | Weigh each update by its stated norm | The same |
 | `aggregation_error` | [Its reference under a guarantee](../bugs/F-aggregation-error.md) is the job's weighted sum | Updates have weights now |
+| `test_the_finished_job_states_the_gain_that_its_clients_measured` | The trainers' update no longer depends on their step count. The assertions, rounds and deadlines are the same | The gain was proportional to the steps: 0.15 nats with all 20, and 0.058 with 8, against an interval of 0.054 to 0.083. Under load, deadlines cut the steps. It now passes with one step a round |

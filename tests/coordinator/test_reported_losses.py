@@ -116,13 +116,19 @@ async def test_replacements_during_a_pause_do_not_pause_the_job_again(tmp_path):
 
 @scheme_parameter
 async def test_the_finished_job_states_the_gain_that_its_clients_measured(tmp_path, settings):
-    class RecordingTrainer(TinyTrainer):
+    class DecayTrainer(TinyTrainer):
+        """Its update is the same for every step count, because a deadline can cut the steps."""
+
+        def finish_round(self):
+            return dataclasses.replace(super().finish_round(), delta=-0.15 * self._start)
+
+    class RecordingTrainer(DecayTrainer):
         def evaluate_held_out(self):
             losses.append(super().evaluate_held_out())
             return losses[-1]
 
     losses = []
-    trainers = [RecordingTrainer(step_seconds=0.002), *(TinyTrainer(step_seconds=0.002) for _ in range(2))]
+    trainers = [RecordingTrainer(step_seconds=0.002), *(DecayTrainer(step_seconds=0.002) for _ in range(2))]
     status = await run_job(tmp_path, trainers, rounds=12, local_steps=20, min_updates=3, **settings)
     assert [summary.gain.version for summary in status.history if summary.gain] == [1, 5, 10]
     gain = status.quality.gain
