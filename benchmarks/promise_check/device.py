@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from benchmarks.promise_check.evaluations import compute_device_loss
 from benchmarks.promise_check.job import SYNTHETIC_SHARD_COUNT, get_attributes
-from fedlap.client.trainer import RoundResult
+from fedlap.client.trainer import RoundResult, StepTimes
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.runtime.node import run_until_signalled
 from fedlap.simulation.fleet.population import Population
@@ -46,6 +46,12 @@ class RandomTrainer:
     def start_round(self, block, seed):
         self.start_digests = [hashlib.sha256(bits).hexdigest() for bits in self._blocks]
         self._delta = np.random.default_rng().normal(0, SYNTHETIC_UPDATE_RMS, self._blocks[block].size)
+
+    def measure_steps(self):
+        return StepTimes(_STEP_SECONDS, 2 * _STEP_SECONDS)
+
+    def set_step_timeout(self, timeout_seconds):
+        pass
 
     def train_step(self):
         time.sleep(_STEP_SECONDS)

@@ -56,6 +56,7 @@ class RawClient:
         self._has_extreme_reports = has_extreme_reports
         self._random = random.Random()
         self._job_id: str | None = None
+        self._is_finished = False
         self._position = (0, 0)
         self._manifests: list[dict] = []
         self._descriptor: JobDescriptor | None = None
@@ -127,7 +128,8 @@ class RawClient:
             "job_id": self._job_id,
             "manifest_version": len(self._manifests) - 1,
             "pending_bytes": 0,
-            "is_invited": True,
+            # With True, a finished job stays in the replies for an hour, and no other job is offered.
+            "is_invited": not self._is_finished,
             "state_tag": reply.get("state_tag", ""),
             "wait_seconds": 1.0,
         }
@@ -143,6 +145,7 @@ class RawClient:
 
     def _apply_reply(self, reply: dict) -> None:
         job = reply["job"]
+        self._is_finished = job.get("is_finished", False)
         if job["job_id"] != self._job_id:
             self._job_id, self._manifests, self._descriptor, self._rounds = job["job_id"], [], None, set()
             self._writer.flush_records(JobOpened(time.time(), self._requester.client_id, self._job_id))
