@@ -325,6 +325,38 @@ With 100 clients a round, three cores commit so few versions that no fault met a
 
 One report was the checker's own: after a restore, the audit log attributes to the service the revocations that it recovers from the aggregators.
 
+## Two parties had dropped out of the check
+
+The suite's short run failed once in four: a continuation waited at round 5, and its status reported spent budgets. The suspects were the planner, budget lost to uncounted updates, and the per-update norms.
+The records show none of them. Of the account's costs, 13% went to uncounted updates, and six of the 24 clients had spent nothing:
+
+| Clients | Why they never trained | Since |
+|---|---|---|
+| The four devices | The simulator's wrapper declares `measure_steps`, which the check's trainer lacked. Each load of a private job failed, and the devices refused the job | Private rounds have a fixed schedule |
+| Two of the three raw clients | They claimed an invitation in every check-in. An aggregator then keeps naming the finished job for an hour, so that the client can install its last version. Each raw client stayed with its first job | Jobs run concurrently |
+
+The job stated a fleet of 24, so the planner relied on exactly those six clients. The service behaved as documented, and its status even counted the clients that could not take part.
+
+**The runs of the previous section therefore checked less than they claimed.** No client with a disk store trained in them, so P3 and P4 rested on the synthetic clients' own reports.
+The duplicated, corrupted and over-budget uploads reached only the first jobs. Nothing in the check's output showed either. The falsified records were still caught, because they changed a synthetic client's record.
+
+| Change | Shown to fail by |
+|---|---|
+| Each party must deliver updates in two jobs, and the statistics count each party's updates | The failed run's records give both findings. The suite removes a party's answers |
+| A job may wait for budget only if fewer than `min_updates` clients can pay for its round | The failed run's records give "4 clients can pay for its next round, such as device-0". The suite has 12 cases |
+| A GGUF base, with the engine on the devices | See the planted bugs below |
+
+Rejected: a larger fleet or fewer continuations, which would have hidden the cause, and accepting any stall whose status names the budgets, which would have accepted this one.
+
+### Two findings of `shared_fleet` without records
+
+One run had reported two updates of a round 1 that were answered `counted` and not listed. The recorder's bug, which attributed a late answer to the phone's next job, explains them:
+
+- An aggregator answers `counted` in one place, after it has found the client and the update's digest in the announced list of the ticket's job and round. That code was the same then. A wrong answer needs a wrong list, which the audit's recomputation of the version would have reported too.
+- The scenario's evaluation has one round and 400 clients, which move to another job at once. It repeats 0.5% of the updates late, so two such answers are expected, and both name round 1.
+
+That is an inference from the code and the counts, because the records are lost.
+
 ## Not covered
 
 - Uploads that are answered after a restore, for jobs from before it: their contributor lists may be lost.

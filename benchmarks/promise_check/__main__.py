@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import threading
 from pathlib import Path
 
@@ -27,8 +28,12 @@ def run_locally(
     budget_period: bool = False,
     fault_seconds: float = 120.0,
     base_port: int = 7400,
+    model_and_chats: tuple[Path, Path] | None = None,
 ) -> None:
-    """Run and check jobs on loopback in the new DIRECTORY, with random faults for --fault-seconds."""
+    """Run and check jobs on loopback in the new DIRECTORY, with random faults for --fault-seconds.
+
+    With --model-and-chats, the jobs train a small GGUF file, and the devices run the engine on the chats.
+    """
     from benchmarks.promise_check import job, local
     from fedlap.simulation.run_directory import RunDirectory
 
@@ -38,7 +43,10 @@ def run_locally(
     scenario = job.create_scenario(
         rounds, clients_per_round, coordinators, seed, block_parameters, **settings
     )
-    asyncio.run(local.LocalRun(run, scenario, base_port).run_jobs(fault_seconds))
+    local_run = local.LocalRun(run, scenario, base_port)
+    for path, name in zip(model_and_chats or (), (job.MODEL_FILE_NAME, job.CHAT_FILE_NAME), strict=False):
+        shutil.copy(path, run.cluster_directory / name)
+    asyncio.run(local_run.run_jobs(fault_seconds))
     check_run(run.results_directory)
 
 

@@ -10,6 +10,7 @@ from benchmarks.promise_check.evaluations import check_differences
 from benchmarks.promise_check.events import (
     BackupCreated,
     BackupRestored,
+    BudgetExhausted,
     CommandEnded,
     DeviceRevoked,
     EnrolmentEnded,
@@ -21,7 +22,12 @@ from benchmarks.promise_check.events import (
     read_events,
 )
 from benchmarks.promise_check.job import get_attributes
-from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
+from benchmarks.promise_check.job_histories import (
+    INITIAL_BLOB_DIRECTORY_NAME,
+    get_party,
+    list_inactive_parties,
+    split_history,
+)
 from benchmarks.promise_check.refusals import RefusalChecker
 from fedlap.protocol.privacy import DEFAULT_EPSILON
 from fedlap.simulation import history as records
@@ -62,7 +68,12 @@ def check_records(
     findings += [f"P3: {detail}" for detail in _check_job_order(history, events)]
     findings += [f"P5: {detail}" for detail in _check_spools(history, events)]
     findings += [f"operator: {detail}" for detail in _check_operators(events, histories)]
+    findings += [
+        f"evidence: no {party} client delivered updates in two jobs"
+        for party in list_inactive_parties(histories)
+    ]
     commands = [event for event in events if isinstance(event, CommandEnded)]
+    answers = history.get_records(records.UploadAnswered)
     return findings if rounds else [*findings, "error: the records hold no committed round"], {
         "jobs": len(histories),
         "versions": len(rounds),
@@ -74,10 +85,17 @@ def check_records(
         "concurrent_versions": _count_concurrent_versions(histories),
         "updates": len(history.get_records(records.UpdateCreated)),
         "counted_updates": sum(len(listed.contributions) for _, listed in rounds),
-        "answers": Counter(answer.status for answer in history.get_records(records.UploadAnswered)),
+        "counted_by_party": Counter(get_party(x.client_id) for _, item in rounds for x in item.contributions),
+        "answers": Counter(answer.status for answer in answers),
+        "hashed_rounds": sum(
+            item.step_count > 0 and get_party(item.client_id) == "device"
+            for item in history.get_records(records.RoundTrained)
+        ),
+        "resyncs": Counter(get_party(item.client_id) for item in history.get_records(records.BlockResynced)),
         "commands": len(commands),
         "answered_commands": Counter(command.action for command in commands if command.phase),
         "budget_refusals": sum(command.is_budget_refusal for command in commands),
+        "exhausted_jobs": len({event.job_id for event in events if isinstance(event, BudgetExhausted)}),
         "backups": sum(isinstance(event, BackupCreated) for event in events),
         "restores": sum(isinstance(event, BackupRestored) for event in events),
         "lost_sites": sum(isinstance(event, SiteLost) for event in events),

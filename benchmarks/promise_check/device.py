@@ -11,7 +11,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.promise_check.evaluations import compute_device_loss
-from benchmarks.promise_check.job import SYNTHETIC_SHARD_COUNT, get_attributes
+from benchmarks.promise_check.job import (
+    CHAT_FILE_NAME,
+    MODEL_FILE_NAME,
+    SYNTHETIC_SHARD_COUNT,
+    get_attributes,
+)
+from fedlap.client.store.seed import seed_base_file
 from fedlap.client.trainer import RoundResult, StepTimes
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.runtime.node import run_until_signalled
@@ -22,6 +28,8 @@ from fedlap.simulation.fleet.worker import create_population
 from fedlap.simulation.history import RoundTrained, compute_model_digest
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
+from fedlap.training.backend_choice import BackendOptions
+from fedlap.training.trainer import ChatTrainer
 from fedlap.transport.config import load_access_profile
 
 # A late upload is 1 to 2 s late, which is many rounds.
@@ -32,7 +40,30 @@ _UNEVEN_BEHAVIOUR = Behaviour(
 _STEP_SECONDS = 0.02
 
 
-class RandomTrainer:
+class _DigestingTrainer:
+    """Hashes the tensors that training uses, independently of the client's own checks."""
+
+    def load_model(self, job, asset_directory, read_block):
+        self._block_count, self.start_digests = len(job.layout.blocks), {}
+        return super().load_model(job, asset_directory, read_block)
+
+    def set_round_number(self, round_number):
+        self._started_round = round_number
+        super().set_round_number(round_number)
+
+    def start_round(self, block, seed):
+        self.start_digests[self._started_round] = self._compute_digests()
+        super().start_round(block, seed)
+
+    def evaluate_held_out(self):
+        return compute_device_loss(self._compute_digests())
+
+    def _compute_digests(self):
+        blocks = (self.read_block(block) for block in range(self._block_count))
+        return [hashlib.sha256(b"".join(bits.tobytes() for bits in block)).hexdigest() for block in blocks]
+
+
+class _RandomTrainer:
     def load_model(self, job, asset_directory, read_block):
         self._blocks = [read_block(block).copy() for block in range(len(job.layout.blocks))]
         return job.spec.local_steps
@@ -44,7 +75,6 @@ class RandomTrainer:
         return [self._blocks[block]]
 
     def start_round(self, block, seed):
-        self.start_digests = [hashlib.sha256(bits).hexdigest() for bits in self._blocks]
         self._delta = np.random.default_rng().normal(0, SYNTHETIC_UPDATE_RMS, self._blocks[block].size)
 
     def measure_steps(self):
@@ -60,23 +90,44 @@ class RandomTrainer:
     def finish_round(self):
         return RoundResult(self._delta.astype(np.float32), 1, 1.0)
 
-    def evaluate_held_out(self):
-        return compute_device_loss(hashlib.sha256(bits).hexdigest() for bits in self._blocks)
+    def set_round_number(self, round_number):
+        pass
 
     def select_periods(self, periods):
         pass
 
 
+class RandomTrainer(_DigestingTrainer, _RandomTrainer):
+    pass
+
+
+class EngineTrainer(_DigestingTrainer, ChatTrainer):
+    pass
+
+
+def _create_trainer(profile_path: Path, directory: Path) -> RandomTrainer | EngineTrainer:
+    """Half of the engine's devices read the model's file in place, and the others download it."""
+    if not (model_path := profile_path.with_name(MODEL_FILE_NAME)).exists():
+        return RandomTrainer()
+    if get_attributes(profile_path.stem)["half"]:
+        seed_base_file(directory / "phones" / profile_path.stem, model_path)
+    return EngineTrainer(profile_path.with_name(CHAT_FILE_NAME), backend_options=BackendOptions("engine", 1))
+
+
 def run_device(profile_path: Path, directory: Path, record_directory: Path) -> None:
-    profile, trainer = load_access_profile(profile_path), RandomTrainer()
+    profile, trainer = load_access_profile(profile_path), _create_trainer(profile_path, directory)
     writer = HistoryWriter(record_directory, "device")
 
     def write_record(record) -> None:
-        if isinstance(record, RoundTrained) and record.step_count:
-            digests = (
-                d for block, d in enumerate(trainer.start_digests) if block not in record.provisional_blocks
-            )
-            record = replace(record, model_digest=compute_model_digest(digests))
+        if isinstance(record, RoundTrained):
+            # A private round ends on schedule, even if the trainer has not started it.
+            if start_digests := trainer.start_digests.pop(record.round, None):
+                digests = (
+                    d for block, d in enumerate(start_digests) if block not in record.provisional_blocks
+                )
+                record = replace(record, model_digest=compute_model_digest(digests))
+            else:
+                record = replace(record, step_count=0)
         writer.flush_records(record)
 
     phone = PhoneSpec(

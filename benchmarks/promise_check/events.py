@@ -81,6 +81,13 @@ class SiteLost(_Event, frozen=True):
     """The replicas that neither led nor followed at the end."""
 
 
+class BudgetExhausted(_Event, frozen=True):
+    """A job's status has long reported spent budgets at `version`, so an operator cancels the job."""
+
+    job_id: str
+    version: int
+
+
 class EnrolmentEnded(_Event, frozen=True):
     start_time: float
     client_id: str
@@ -113,6 +120,7 @@ Event = (
     | BackupRestored
     | StateCollected
     | SiteLost
+    | BudgetExhausted
     | EnrolmentEnded
     | TokenUsed
     | DeviceRevoked

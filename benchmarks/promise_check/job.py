@@ -16,6 +16,7 @@ from benchmarks.promise_check.events import ENDED_PHASES, StateCollected, write_
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload
 from benchmarks.promise_check.job_histories import INITIAL_BLOB_DIRECTORY_NAME, split_history
 from benchmarks.promise_check.operators import SUBMISSION_FILE_NAME, Operator
+from fedlap.model.importer import import_checkpoint
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory, load_topology
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.accountability import AUDIT_LOG_PATH
@@ -30,12 +31,15 @@ from fedlap.simulation.audit.ledger import load_ledger
 from fedlap.simulation.history_files import History, HistoryWriter
 from fedlap.simulation.scenario import ClusterTable, FleetTable, ModelTable, Scenario
 from fedlap.simulation.scenario.initial_model import create_initial_model
+from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import load_access_profile, write_access_profile
 
 JOB_ID = "promises"
 DEVICE_IDS = tuple(f"device-{index}" for index in range(4))
 RAW_CLIENT_IDS = tuple(f"raw-{index}" for index in range(3))
 SYNTHETIC_SHARD_COUNT = 3
+MODEL_FILE_NAME, CHAT_FILE_NAME = "base.gguf", "chats.jsonl"
+"""If the cluster directory has these, the jobs train that model, and the devices use the engine."""
 STALL_LIMIT_SECONDS = 120.0
 """Without faults, a job that commits nothing for this long is stuck."""
 # Below a factor of 3 every client can pay for every round, and no check of a budget could fail.
@@ -47,10 +51,6 @@ class _Replay(NamedTuple):
     round: int
     client_id: str
     digest: str
-
-    @property
-    def is_synthetic(self) -> bool:
-        return self.client_id not in DEVICE_IDS + RAW_CLIENT_IDS
 
 
 def _count_population(clients_per_round: int) -> int:
@@ -102,7 +102,13 @@ def create_scenario(
 
 async def submit_job(cluster_directory: Path, scenario: Scenario) -> None:
     with tempfile.TemporaryDirectory() as directory:
-        model = create_initial_model(scenario, Path(directory))
+        if (model_path := cluster_directory / MODEL_FILE_NAME).exists():
+            from fedlap.training.inspection import inspect_model  # It imports PyTorch.
+
+            write_blob = BlobStore(Path(directory), is_durable=False).write_chunks
+            model = import_checkpoint(model_path, write_blob, inspect_model)
+        else:
+            model = create_initial_model(scenario, Path(directory))
         submission = JobSubmission(JOB_ID, scenario.create_job_spec(), model)
         (cluster_directory / SUBMISSION_FILE_NAME).write_bytes(encode_message(submission))
         profile = load_access_profile(cluster_directory / "operator.toml")
@@ -157,14 +163,17 @@ class JobCollector:
 
     def _wait_until_ended(self) -> list[str]:
         """Resume paused jobs. Return the ids of all jobs once they have ended or are stuck."""
-        versions, progressed_at = {}, time.monotonic()
+        states, progressed_at = {}, time.monotonic()
         while True:
             jobs = json.loads(self._read_path(JOBS_PATH))["jobs"]
-            if versions != (versions := {job["job_id"]: job["latest_version"] for job in jobs}):
+            if states != (
+                states := {x["job_id"]: (x["latest_version"], x["phase"] in ENDED_PHASES) for x in jobs}
+            ):
                 progressed_at = time.monotonic()
             is_stuck = time.monotonic() > progressed_at + STALL_LIMIT_SECONDS
             if is_stuck or all(job["phase"] in ENDED_PHASES for job in jobs):
-                return list(versions)
+                return list(states)
+            self._operator.cancel_exhausted_jobs(self._urls[0], jobs)
             for job in jobs:
                 if job["phase"] == "paused":
                     self._operator.send_command(self._urls[0], "resume", job["job_id"])
@@ -197,8 +206,8 @@ class JobCollector:
 
         def replay_update(update: _Replay, url: str, may_be_behind: bool = False) -> None:
             path = records.get_payload_directory(self._record_directory) / update.digest
-            # Synthetic clients store no payload. A GET has the same final answers as a PUT.
-            data, extent = (b"", None) if update.is_synthetic else (path.read_bytes(), slice(0, None))
+            # Synthetic and empty updates have no stored payload. A GET has the same final answers as a PUT.
+            data, extent = (path.read_bytes(), slice(0, None)) if path.exists() else (b"", None)
             upload = Upload(
                 update.round, Ticket(job_id, update.round, update.client_id).encode(), update.digest, data
             )

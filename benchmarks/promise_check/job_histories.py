@@ -3,7 +3,7 @@
 import bisect
 import json
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from operator import attrgetter
 from typing import get_args
@@ -46,6 +46,25 @@ def split_history(history: History) -> dict[str, JobHistory]:
         if not (is_outdated and isinstance(record, records.UploadAnswered)):
             histories[job_id].add_record(record)
     return dict(histories)
+
+
+def list_inactive_parties(histories: dict[str, JobHistory]) -> list[str]:
+    """Return the parties of which no client has delivered updates in two jobs."""
+    job_counts = Counter(
+        client_id
+        for history in histories.values()
+        for client_id in {
+            item.client_id
+            for item in history.get_records(records.UploadAnswered)
+            if item.status == "received"
+        }
+    )
+    active_parties = {get_party(client_id) for client_id, count in job_counts.items() if count > 1}
+    return [party for party in ("device", "raw", "synthetic") if party not in active_parties]
+
+
+def get_party(client_id: str) -> str:
+    return client_id.partition("-")[0]
 
 
 def _assign_records(history: History, all_ids: list[str]) -> Iterator[tuple[str, records.TimedRecord]]:

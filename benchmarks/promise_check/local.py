@@ -14,6 +14,7 @@ from benchmarks.promise_check import backups, job
 from benchmarks.promise_check.enrolment import EnrolledDevices, create_issuer
 from benchmarks.promise_check.events import SiteLost, write_event
 from benchmarks.promise_check.http_requests import CheckError, Requester, record_errors
+from benchmarks.promise_check.job_histories import list_inactive_parties, split_history
 from benchmarks.promise_check.operators import Operator
 from benchmarks.promise_check.server import choose_triggers, record_damage, record_restart
 from fedlap.codec.warm_up import compile_kernels
@@ -32,7 +33,7 @@ from fedlap.simulation.audit.spools import watch_spools
 from fedlap.simulation.faults import disks
 from fedlap.simulation.faults.effects import FaultEffects, get_old_disk_path
 from fedlap.simulation.history import ManifestAccepted
-from fedlap.simulation.history_files import HistoryFollower, HistoryWriter
+from fedlap.simulation.history_files import History, HistoryFollower, HistoryWriter
 from fedlap.simulation.host.launcher import Trigger
 from fedlap.simulation.host.processes import ChildProcess
 from fedlap.simulation.host.servers import Server
@@ -150,12 +151,20 @@ class LocalRun:
             await run_until_first_exit(
                 self._inject_faults(fault_seconds), EnrolledDevices(*self._directories).run_devices()
             )
+            await asyncio.to_thread(self._wait_for_all_parties)
         await asyncio.to_thread(job.JobCollector(*self._directories).collect_evidence)
         await self._restore_backup()
         async with (operator := Operator(*self._directories)).send_random_commands():
             await asyncio.to_thread(operator.has_submitted.wait, job.STALL_LIMIT_SECONDS)
             await asyncio.sleep(min(fault_seconds, _RESTORED_SECONDS))
         await asyncio.to_thread(job.JobCollector(*self._directories).collect_evidence, should_replay=False)
+
+    def _wait_for_all_parties(self) -> None:
+        """A short run may not have reached each kind of client yet. The check reports one that is missing."""
+        history, end_time = History(self._directories[1]), time.monotonic() + job.STALL_LIMIT_SECONDS
+        while list_inactive_parties(split_history(history)) and time.monotonic() < end_time:
+            time.sleep(1.0)
+            history.read_new_records()
 
     def _list_members(self, prefix: str) -> list[Member]:
         return [member for member in self._members if member.name.startswith(prefix)]

@@ -11,8 +11,9 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from benchmarks.promise_check.events import ENDED_PHASES, CommandEnded, write_event
+from benchmarks.promise_check.events import ENDED_PHASES, BudgetExhausted, CommandEnded, write_event
 from benchmarks.promise_check.http_requests import Requester, record_errors
+from fedlap.coordinator.scheduling.scheduler import BUDGET_REMEDY
 from fedlap.operations.cluster.provisioning import ProfileIssuer
 from fedlap.protocol.operator_messages import JOBS_PATH
 
@@ -26,6 +27,8 @@ _AFTER_JOB_SHARE = 0.15
 _EVALUATION_EPSILON = 4
 # Longer than any pause of a node, so that a deposed leader finds requests when it continues.
 _TIMEOUT_SECONDS = 30.0
+# A status also reports spent budgets briefly, while other clients replace those that have spent theirs.
+_BUDGET_TIMEOUT_SECONDS = 60.0
 
 
 def _describe_submission(body: dict) -> dict:
@@ -46,6 +49,8 @@ class Operator:
         self._issuer = ProfileIssuer(cluster_directory)
         self._record_directory = record_directory
         self._jobs: list[dict] = []
+        self._shortage_times: dict[tuple[str, int], float] = {}
+        """By job id and version: when the status first reported spent budgets."""
         self._submission_path = cluster_directory / SUBMISSION_FILE_NAME
 
     @contextlib.asynccontextmanager
@@ -99,6 +104,14 @@ class Operator:
             self.send_command(url, "cancel", job_id)
         return status
 
+    def cancel_exhausted_jobs(self, url: str, jobs: list[dict]) -> None:
+        """A job with a stated fleet_size may run out of budget. RefusalChecker verifies that each one did."""
+        for job in (job for job in jobs if BUDGET_REMEDY in job["reason"]):
+            key, now = (job["job_id"], job["latest_version"]), time.time()
+            if now > self._shortage_times.setdefault(key, now) + _BUDGET_TIMEOUT_SECONDS:
+                write_event(self._record_directory, BudgetExhausted(now, *key))
+                self.send_command(url, "cancel", job["job_id"])
+
     def _send_until_stopped(self, url: str, is_stopped: threading.Event) -> None:
         with record_errors(self._record_directory):
             while not is_stopped.is_set():
@@ -113,6 +126,7 @@ class Operator:
                 status, data = self._requester.send_request("GET", url + JOBS_PATH)
                 if status == 200:
                     self._jobs = json.loads(data)["jobs"]
+                    self.cancel_exhausted_jobs(url, self._jobs)
 
     def _create_submission(self, jobs: list[dict]) -> dict:
         """Continue or evaluate any job, even if it still runs or has been continued, or else start anew."""

@@ -5,7 +5,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from benchmarks.promise_check.events import CommandEnded, Event, StateCollected, find_end_times
+from benchmarks.promise_check.events import (
+    BudgetExhausted,
+    CommandEnded,
+    Event,
+    StateCollected,
+    find_end_times,
+)
+from benchmarks.promise_check.job import RAW_CLIENT_IDS, get_attributes
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.protocol.encoding import decode_message
@@ -15,7 +22,7 @@ from fedlap.simulation.audit.budget import compute_delta, compute_squared_sensit
 from fedlap.simulation.audit.durability import find_majority_times
 from fedlap.simulation.audit.ledger import Ledger
 from fedlap.simulation.audit.masking import get_norm_share
-from fedlap.simulation.history import AssignmentReceived, UploadAnswered
+from fedlap.simulation.history import AssignmentReceived, PresenceChanged, UploadAnswered
 from fedlap.simulation.history_files import History
 
 # The planner does not count a client with less than this share of a job's budget left.
@@ -44,6 +51,7 @@ class RefusalChecker:
         self._ledgers, self._histories = ledgers, histories
         self._states = [event for event in events if isinstance(event, StateCollected)]
         self._commands = [event for event in events if isinstance(event, CommandEnded)]
+        self._exhaustions = [event for event in events if isinstance(event, BudgetExhausted)]
         self._end_times = find_end_times(events)
         commands = {command.subject: command for command in self._commands}
         self._effects = {
@@ -67,6 +75,13 @@ class RefusalChecker:
                 yield f"the submission of {command.job_id} was refused, but its clients have budget left"
             elif command.has_lost_budget and not self._has_later_rival(command):
                 yield f"{command.job_id} could not resume, but no later job shares its budget"
+        for event in self._exhaustions:
+            ledger = self._ledgers[event.job_id]
+            if len(client_ids := self._list_paying_clients(ledger, event)) >= ledger.job.min_updates:
+                yield (
+                    f"{event.job_id} waited for privacy budget at version {event.version}, but "
+                    f"{len(client_ids)} clients can pay for its next round, such as {min(client_ids)}"
+                )
 
     def check_replays(self) -> Iterator[str]:
         """The replay follows the first collected state. Aggregators must know the outcome of every job."""
@@ -160,6 +175,32 @@ class RefusalChecker:
                 return True
             spent_ids.update(client_id for client_id, cost in costs.items() if cost > available_cost)
         return spec["fleet_size"] - len(spent_ids) < spec["clients_per_round"]
+
+    def _list_paying_clients(self, ledger: Ledger, event: BudgetExhausted) -> set[str]:
+        """Raw clients do not count, because they skip rounds and never train one again."""
+        job, history = ledger.job, self._histories[event.job_id]
+        client_rounds = {
+            item.client_id: {event.version + 1}
+            for item in history.get_records(PresenceChanged)
+            if item.client_id not in RAW_CLIENT_IDS
+            and job.spec.eligibility.items() <= get_attributes(item.client_id).items()
+        }
+        for assignment in history.get_records(AssignmentReceived):
+            client_rounds.get(assignment.client_id, set()).add(assignment.round)
+        client_ids = set(client_rounds)
+        for limit in self._list_limits(job.guarantee.account, job.guarantee.epsilon, job.spec.periods):
+            costs = Counter[str]()
+            for job_id, other in limit.ledgers.items():
+                assignments = self._histories[job_id].get_records(AssignmentReceived)
+                if other is not ledger and assignments and assignments[0].time < event.time:
+                    costs.update(_bound_client_costs(other, self._histories[job_id]))
+            max_cost = compute_max_cost(limit.epsilon)
+            client_ids &= {
+                client_id
+                for client_id, rounds in client_rounds.items()
+                if costs[client_id] + len(rounds) * job.guarantee.budget_per_round <= max_cost
+            }
+        return client_ids
 
     def _has_later_rival(self, command: CommandEnded) -> bool:
         """A job that was submitted after the paused one shares a budget with it."""

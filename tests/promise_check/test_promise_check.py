@@ -1,6 +1,8 @@
 """A short run with raw clients and faults passes the audit, and each falsification of its record fails it."""
 
 import dataclasses
+import functools
+import itertools
 import json
 import subprocess
 import sys
@@ -13,6 +15,7 @@ from benchmarks.promise_check.check import check_records, check_sharing
 from benchmarks.promise_check.events import (
     BackupCreated,
     BackupRestored,
+    BudgetExhausted,
     CommandEnded,
     EnrolmentEnded,
     SiteLost,
@@ -20,7 +23,7 @@ from benchmarks.promise_check.events import (
     read_events,
 )
 from benchmarks.promise_check.job import JOB_ID
-from benchmarks.promise_check.job_histories import JobHistory, split_history
+from benchmarks.promise_check.job_histories import JobHistory, get_party, split_history
 from benchmarks.promise_check.refusals import RefusalChecker
 from fedlap.protocol.privacy import DEFAULT_EPSILON
 from fedlap.simulation import history as records
@@ -148,6 +151,11 @@ def omit_one_replay(history):
     answers[:] = [item for item in answers if item.digest != digest or item.start_time < state.time]
 
 
+def omit_answers(history, party):
+    answers = history.get_records(records.UploadAnswered)
+    answers[:] = [item for item in answers if get_party(item.client_id) != party]
+
+
 def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_directory):
     findings, statistics = check_records(History(record_directory))
     assert findings == []
@@ -156,6 +164,7 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
         statistics["answered_commands"]["submit"] and statistics["restores"] == statistics["lost_sites"] == 1
     )
     assert statistics["evaluations"] and statistics["enrolments"][True] and statistics["token_answers"][403]
+    assert statistics["hashed_rounds"]
 
     for falsify_history, expected_text in [
         (count_client_twice, "2 times"),
@@ -174,6 +183,8 @@ def test_run_keeps_every_promise_and_each_falsified_record_is_caught(record_dire
         (refuse_running_job_as_ended, "before the job ended"),
         (refuse_client_with_budget, "but the client can pay for it"),
         (omit_one_replay, "1 counted updates of promises@1 have no replay"),
+        (functools.partial(omit_answers, party="device"), "no device client delivered updates in two jobs"),
+        (functools.partial(omit_answers, party="raw"), "no raw client delivered updates in two jobs"),
     ]:
         falsify_history(history := History(record_directory))
         assert any(expected_text in finding for finding in check_records(history)[0]), falsify_history
@@ -223,6 +234,39 @@ def test_only_an_open_job_with_the_same_budget_justifies_a_refusal_before_any_up
     ]
     findings = RefusalChecker({JOB_ID: ledger}, {JOB_ID: JobHistory(history)}, events).check_refusals(3, 0.0)
     assert list(findings) == ([] if is_justified else [UNJUSTIFIED_REFUSAL])
+
+
+@pytest.mark.parametrize(
+    ("fresh_ids", "eligibility", "is_justified"),
+    [
+        ((), {}, True),
+        (("device-0", "device-1"), {}, True),
+        (("device-0", "device-1", "raw-0"), {}, True),
+        (("device-0", "device-1", "synthetic-8"), {}, False),
+        (("device-0", "device-1", "synthetic-8"), {"half": 0}, True),
+        (("device-0", "device-2", "synthetic-8"), {"half": 0}, False),
+    ],
+)
+@pytest.mark.parametrize("spending_job_id", [JOB_ID, "origin"])
+def test_job_may_wait_for_budget_only_while_fewer_than_min_updates_clients_can_pay(
+    record_directory, spending_job_id, fresh_ids, eligibility, is_justified
+):
+    """Ten clients have spent their budgets on rounds 1 to 5, of the job or of another in its account."""
+    history = History(record_directory)
+    ledger = copy_ledger(load_ledger(split_history(history)[JOB_ID]), eligibility=eligibility)
+    assert (ledger.job.min_updates, ledger.job.spec.rounds) == (3, 6)
+    ledgers = {job_id: dataclasses.replace(ledger, updates={}) for job_id in (JOB_ID, "origin")}
+    histories = {job_id: JobHistory(history) for job_id in ledgers}
+    spent_ids = [f"synthetic-{index}" for index in range(10, 20)]
+    for client_id in (*spent_ids, *fresh_ids):
+        histories[JOB_ID].add_record(records.PresenceChanged(0.0, client_id, True, "start"))
+    for client_id, number in itertools.product(spent_ids, range(1, 6)):
+        histories[spending_job_id].add_record(records.AssignmentReceived(1.0, client_id, number))
+    checker = RefusalChecker(ledgers, histories, [BudgetExhausted(2.0, JOB_ID, 5)])
+    finding = f"{JOB_ID} waited for privacy budget at version 5, but 3 clients can pay for its next round"
+    assert [item.partition(", such as")[0] for item in checker.check_refusals(3, 0.0)] == (
+        [] if is_justified else [finding]
+    )
 
 
 def test_jobs_that_share_clients_accounts_or_periods_are_checked_together(record_directory):

@@ -1,0 +1,12 @@
+# Changed checks of the promise check
+
+[The journal](../promise-check.md#two-parties-had-dropped-out-of-the-check) has the failure that led to them. No seed, fleet, fault or time limit changed.
+
+| Check | Before | Now | Why |
+|---|---|---|---|
+| Every job ends | Any job that committed nothing for 120 s failed the run | The same, unless its status has reported spent budgets at one version for 60 s. Operators then cancel it, and the run fails unless the records show that fewer than `min_updates` eligible clients could pay for its next round | The jobs state `fleet_size`, and [such a job may run out](../../docs/privacy.md#the-budget). Faults, raw clients and cancelled jobs use up budgets. The records of the failed run still fail, now with the cause |
+| The replay | Devices and raw clients sent each payload again | An update without a stored payload is replayed with a `GET`, like a synthetic one | A device whose trainer is late sends zeros, which the client encodes itself. It must still be answered `counted` |
+| A device's tensors at the start of a round | The hashes of the trainer's last round replaced the client's report | Those of the same round do. If the trainer never started it, the client's report is checked. The suite requires at least one hashed round | A private round ends on schedule whatever the trainer does, so the last hashes may be those of an earlier round |
+| Participation | None | A device, a raw client and a synthetic client must each deliver updates in two jobs | Two of these parties had stopped taking part unnoticed |
+
+Raw clients do not count as able to pay, because they skip rounds for good. A client's costs are bounded from above, with every assigned round as paid, so a stall within that margin is accepted.
