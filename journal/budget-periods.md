@@ -23,8 +23,8 @@ Months compose as Gaussian mechanisms, so epsilon 8 a month is 12.2 over two and
 - A chat that is dated in the future, and trained before the setting, is read again in its period. So is a chat that a job without periods reads because the key holders restart more than a day late.
 - A client parses a changed chat file whole, so the chats of other periods can cost a round a step. They do not change which examples are drawn or held out.
 - A continuation keeps its origin's delta, also in a new period.
-- Reservations are kept by rank, not by client, so to a new job's plan, unended jobs seem to charge the same clients even if their eligibilities are disjoint.
-  `budget show` had the same error, and now predicts each group of sampled clients that are eligible for the same jobs. Plans were left as they are, because their effect on a shared fleet has not been measured.
+- Reservations are kept by rank, not by client, so unended jobs seemed to charge the same clients even if their eligibilities were disjoint.
+  Plans and `budget show` now predict each group of sampled clients that are eligible for the same jobs. Beside two such jobs at epsilon 4 of a total of 8, a job for all clients got a cost of 0.94 instead of the 1.64 that was left.
 
 **The leader computes what is left.** The command first did so from one policy query per period, which left the dashboard and other languages without it.
 Validation and rehearsal without a cluster refused every job with `periods`, because their assumed policy had no budget period. It now has the one that the job names.

@@ -213,6 +213,18 @@ async def test_running_jobs_on_disjoint_clients_each_reserve_only_their_own_budg
     assert after_both_jobs.min_epsilon == expected and after_both_jobs.median_epsilon == expected
 
 
+@pytest.mark.parametrize("eligibility", [{}, {"locale": ["de", "en"]}])
+async def test_a_plan_adds_no_reservations_of_jobs_on_disjoint_clients(eligibility):
+    async with run_planner(TOTAL_POLICY, enrolled_count=4) as planner:
+        for locale, indexes in (("de", range(2)), ("en", range(2, 4))):
+            planner.record_check_ins(indexes, CheckIn(attributes={"locale": locale}))
+        for locale in ("de", "en"):
+            job = await planner.plan_job(locale, privacy_epsilon=4.0, eligibility={"locale": locale})
+            planner.record_job(job, "running")
+        shared_job = await planner.plan_job("shared", clients_per_round=4, eligibility=eligibility)
+    assert_budget_is_filled(compute_cost(job), compute_cost(shared_job))
+
+
 async def test_cohort_of_a_queued_origin_can_pay_for_every_round_of_its_continuation():
     async with run_planner() as planner:
         planner.record_job(

@@ -19,7 +19,7 @@ _DEFAULT_PERIOD_COUNT = 24
 
 async def fetch_budgets(leader: Leader, periods: Periods = ()) -> Budgets:
     """Describe `periods`, or by default the latest ones that jobs have named, and the undated chats."""
-    reply = await fetch_policy(leader, None, None, splits_fleet=True)
+    reply = await fetch_policy(leader, None, None)
     policy = reply.policy
     if periods and policy.budget_period is None:
         raise InvalidInputError("the key holders' policy has no --budget-period")
@@ -28,7 +28,7 @@ async def fetch_budgets(leader: Leader, periods: Periods = ()) -> Budgets:
     if policy.budget_period is None:
         return Budgets(policy.total_epsilon, None, reply.enrolled_count, (_summarise_budget(None, reply),))
     remaining = [
-        _summarise_budget(name, await fetch_policy(leader, None, None, periods=(name,), splits_fleet=True))
+        _summarise_budget(name, await fetch_policy(leader, None, None, periods=(name,)))
         for name in periods or sorted({*reply.costs.periods, UNDATED})[-_DEFAULT_PERIOD_COUNT:]
     ]
     epsilon = _round_epsilon(reply.costs.max_cumulative_cost, math.ceil)

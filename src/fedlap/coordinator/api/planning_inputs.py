@@ -50,15 +50,13 @@ async def fetch_policy(
     eligibility: Mapping[str, Condition] | None = None,
     periods: Periods = (),
     resumed_id: str | None = None,
-    *,
-    splits_fleet: bool = False,
 ) -> PolicyReply:
     """Return the key holders' reply with the costs and the clients that limit a new job in `account`.
 
     With `eligibility` it describes only the eligible clients, at the lower end of their count's interval.
     The jobs that await `resumed_id` reserve nothing, because they spend after it.
-    Reservations fall on the clients that have paid most. With `splits_fleet` they do so only within each
-    group of clients that are eligible for the same jobs, at one request to the key holders per group.
+    Reservations fall on the clients that have paid most within each group of clients that are eligible for
+    the same jobs. Each group costs one request to the key holders.
     """
     key_holders = leader.key_holders
     reply, costs, recorded = await key_holders.get_policy(), FleetCosts(), RecordedCosts()
@@ -82,10 +80,8 @@ async def fetch_policy(
             clients.min_count / max(clients.count, 1),
         )
 
-    eligible_ids = [
-        sample.list_eligible_ids(job.spec.eligibility) if client_ids or splits_fleet else set()
-        for job, _ in reserving_jobs
-    ]
+    eligible_ids = [sample.list_eligible_ids(job.spec.eligibility) for job, _ in reserving_jobs]
+    groups = _group_clients(sample.present.values if client_ids is None else client_ids, eligible_ids)
 
     async def predict_group_costs(
         account: str | None, group_ids: set[str] | None, quantiles: CostQuantiles
@@ -108,7 +104,6 @@ async def fetch_policy(
     async def predict_account_costs(account: str | None) -> RecordedCosts:
         nonlocal recorded
         recorded = await fetch_recorded_costs(account, client_ids)
-        groups = _group_clients(sample.present.values, eligible_ids) if splits_fleet else []
         if len(groups) < 2:
             return replace(
                 recorded, quantiles=await predict_group_costs(account, client_ids, recorded.quantiles)
