@@ -73,7 +73,7 @@ class ScheduledFleet:
         )
         change = self.scheduler.plan_next_cohort(self.now)
         self.cohorts += [set(cohort.client_ids) for cohort in change.cohorts]
-        timing = replace(self.job.timing, block_seconds=dict(self.scheduler.estimator.block_seconds))
+        timing = replace(self.job.timing, block_seconds=self.scheduler.estimator.median_block_seconds)
         self.job = record_cohorts(replace(self.job, timing=timing), change.cohorts)
         self.job = record_version(self.job, "manifest", create_change(open_round.number, 0), [summary])
         self.scheduler.apply_record(self.job, self.now, change.released_ids, [20] * len(counted_ids))

@@ -127,17 +127,17 @@ def run_partial_fleet(rounds, block_count, population, present_count, cohort_siz
         pytest.param((5, 4, 140, 28, 14, 14), id="no client to spare for the first block"),
         pytest.param((10, 4, 294, 153, 14, 13), id="exhausted clients are still invited in the last round"),
         pytest.param((24, 12, 104, 11, 4, 3), id="the last cohorts spend the reserve"),
-        pytest.param(
-            (8, 2, 220, 17, 11, 5),
-            id="no budget is left for the last round",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the cohort limit is an estimate"
-            ),
-        ),
     ],
 )
 def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):
     assert run_partial_fleet(*settings).job.phase == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cohort limit is an estimate")
+def test_budget_is_left_for_the_last_round():
+    """Which of these jobs stop depends on the exact deadlines."""
+    cases = [(8, 2, population, 17, 11, 5) for population in (210, 220, 230)] + [(8, 2, 190, 10, 7, 3)]
+    assert {run_partial_fleet(*settings).job.phase for settings in cases} == {"finished"}
 
 
 def test_the_budgets_limit_round_2_before_the_first_plan():

@@ -294,7 +294,7 @@ class JobRunner:
         change = scheduler.plan_next_cohort(get_time())
         summaries = (*self._list_recent_summaries(), summary)
         timing = TimingHints(
-            block_seconds=dict(scheduler.estimator.block_seconds),
+            block_seconds=scheduler.estimator.median_block_seconds,
             aggregator_weights=dict(self._load.weights),
             aggregator_busy_share=self._load.busy_share,
         )

@@ -52,8 +52,18 @@ class FleetEstimator:
         block_size_bytes = max(block.size_bytes for block in job.layout.blocks)
         self.patch_size_bytes = float(block_size_bytes if job.spec.download == "raw" else 0)
         self.commit_seconds = self._unmeasured_seconds = self._delay_seconds = self._median_offset = 0.0
+        self._default_offset = 0.0
+        """That of a member without one. Unlike _median_offset, no single client controls it."""
         self._rates: LinkRates | None = None
         self.delivery_share = UNMEASURED_DELIVERY_SHARE
+
+    @property
+    def median_block_seconds(self) -> dict[int, float]:
+        """The hints for the next leader, which knows no offset and so assumes the median member's."""
+        return {
+            block: math.exp(_limit_logarithm(math.log(seconds) + self._default_offset))
+            for block, seconds in self.block_seconds.items()
+        }
 
     def fit_reports(self, clients: Collection[InvitedClient], round_numbers: range, now: float) -> None:
         """Fit the blocks' costs and the clients' offsets to the members' paces in `round_numbers`."""
@@ -64,13 +74,16 @@ class FleetEstimator:
         self._min_report_count = max(self._smallest_quorum, math.ceil(_QUORUM_SHARE * present_count))
         reports_by_round: defaultdict[int, list[tuple[InvitedClient, float]]] = defaultdict(list)
         for client in members:
-            if (pace := client.pace) is not None and pace.round in round_numbers:
-                reports_by_round[pace.round].append((client, math.log(pace.train_seconds)))
+            # After a failover the fast members are already in the newer round, whose block may be unmeasured.
+            finished_pace = client.report.finished_pace if client.offset is None else None
+            for number, pace in {item.round: item for item in (finished_pace, client.pace) if item}.items():
+                if number in round_numbers:
+                    reports_by_round[number].append((client, math.log(pace.train_seconds)))
         for round_number, reports in sorted(reports_by_round.items()):
             block = self._job.get_block(round_number)
             samples = [value - client.offset for client, value in reports if client.offset is not None]
             if len(samples) < self._min_report_count and block not in self.block_seconds:
-                samples = [value for _, value in reports]
+                samples += [value - self._default_offset for item, value in reports if item.offset is None]
             if len(samples) >= self._min_report_count:
                 if len(samples) < _ROBUST_SAMPLE_COUNT:
                     samples.append(math.log(self._get_block_seconds(block)))
@@ -79,6 +92,9 @@ class FleetEstimator:
                 offset = _limit_logarithm(value - math.log(self.block_seconds[block]))
                 previous = offset if client.offset is None else client.offset
                 client.offset = previous + _OFFSET_GAIN * (offset - previous)
+            offsets = [client.offset for client in members if client.offset is not None]
+            if len(offsets) >= _ROBUST_SAMPLE_COUNT:
+                self._default_offset = median(offsets)
 
     def record_history(self, summaries: Sequence[RoundSummary]) -> None:
         """Take the commit time, the delivery share and the patch size from the latest rounds."""
@@ -106,7 +122,10 @@ class FleetEstimator:
         """Return the times of `clients` for `block`, or None while too few of them are measured."""
         sample = [client for client in clients if client.offset is not None]
         if len(sample) >= self._min_report_count:
-            sample, self._needs_hints = sample[:: math.ceil(len(sample) / _MAX_SAMPLE_COUNT)], False
+            # A stratified sample has the quantiles of all offsets.
+            sample.sort(key=lambda client: client.offset or 0.0)
+            stride = math.ceil(len(sample) / _MAX_SAMPLE_COUNT)
+            sample, self._needs_hints = sample[stride // 2 :: stride], False
         elif self._needs_hints and any(client.was_assigned for client in clients):
             sample = []
         else:

@@ -70,6 +70,7 @@ class Client:
             contributed_rounds=self.contributed_rounds,
             budget=self.allowance.create_report() if self.allowance else None,
             pace=self._pacer.pace,
+            finished_pace=self._pacer.finished_pace,
             upload_bytes_per_second=self._pacer.upload_rate.bytes_per_second,
             download_bytes_per_second=self._pacer.download_rate.bytes_per_second,
             task_end_seconds=task_end_seconds,

@@ -218,7 +218,7 @@ class Service:
         step_counts = {client_id: step_count for client_id, (step_count, _) in updates.items()}
         summary = create_summary(scheduler.open_rounds[0], step_counts, self.patch_bytes, end_time, now)
         change = scheduler.plan_next_cohort(now)
-        job = replace(self.job, timing=TimingHints(block_seconds=dict(scheduler.estimator.block_seconds)))
+        job = replace(self.job, timing=TimingHints(block_seconds=scheduler.estimator.median_block_seconds))
         self.job = record_version(record_cohorts(job, change.cohorts), "", create_change(summary), [summary])
         capacity = self._capacity
         scheduler.invitations.budget.saturation = capacity.delayed_count / max(capacity.transfer_count, 1)
