@@ -29,7 +29,6 @@ from fedlap.simulation.history import RoundTrained, compute_model_digest
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from fedlap.training.backend_choice import BackendOptions
-from fedlap.training.trainer import ChatTrainer
 from fedlap.transport.config import load_access_profile
 
 # A late upload is 1 to 2 s late, which is many rounds.
@@ -101,14 +100,15 @@ class RandomTrainer(_DigestingTrainer, _RandomTrainer):
     pass
 
 
-class EngineTrainer(_DigestingTrainer, ChatTrainer):
-    pass
-
-
-def _create_trainer(profile_path: Path, directory: Path) -> RandomTrainer | EngineTrainer:
+def _create_trainer(profile_path: Path, directory: Path) -> _DigestingTrainer:
     """Half of the engine's devices read the model's file in place, and the others download it."""
     if not (model_path := profile_path.with_name(MODEL_FILE_NAME)).exists():
         return RandomTrainer()
+    from fedlap.training.trainer import ChatTrainer  # Only this needs the extra [device].
+
+    class EngineTrainer(_DigestingTrainer, ChatTrainer):
+        pass
+
     if get_attributes(profile_path.stem)["half"]:
         seed_base_file(directory / "phones" / profile_path.stem, model_path)
     return EngineTrainer(profile_path.with_name(CHAT_FILE_NAME), backend_options=BackendOptions("engine", 1))
