@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from fedlap.client import events
 from fedlap.model.history import list_history_blobs
+from fedlap.operations.cluster.diagnosis import diagnose_cluster
 from fedlap.operations.cluster.provisioning import load_topology
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import decode_message
@@ -29,7 +30,14 @@ from fedlap.runtime.node import open_node
 from fedlap.storage.blobs import BlobStore
 from tests.issuer.fleet import Fleet
 from tests.operations.client_group import run_clients
-from tests.support.cluster import create_http_client, provision_cluster, reserve_port, run_cluster, wait_until
+from tests.support.cluster import (
+    LocalCluster,
+    create_http_client,
+    provision_cluster,
+    reserve_port,
+    run_cluster,
+    wait_until,
+)
 from tests.support.trainer import submit_tiny_job
 
 REPOSITORY = Path(__file__).parents[2]
@@ -324,3 +332,23 @@ async def test_token_that_a_second_replacement_names_covers_the_old_machine(tmp_
             async with open_node(directory) as node:
                 with pytest.raises(expected_error):
                     await node.http.request_json("GET", url, timeout_seconds=60)
+
+
+async def test_status_reports_an_aggregator_that_has_never_started_until_it_is_drained(tmp_path):
+    provision_cluster(tmp_path, aggregator_count=2, key_holder_count=0)
+    cluster = LocalCluster(tmp_path)
+
+    async def list_problems():
+        report = diagnose_cluster(await cluster.operator.get_node_statuses())
+        return [(problem.code, problem.node_id) for problem in report.problems]
+
+    try:
+        for node_id in ("coordinator-1", "aggregator-1"):
+            cluster.start_node(node_id)
+        await cluster.wait_until_ready()
+        assert await list_problems() == [("aggregator_unreachable", "aggregator-2")]
+        await cluster.operator.drain_aggregator("aggregator-2")
+        assert await list_problems() == []
+    finally:
+        cluster.stop_nodes()
+        await cluster.operator.http.close_connections()

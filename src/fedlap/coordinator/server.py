@@ -175,10 +175,10 @@ class Coordinator:
             and tuple(item for item in awaited_ids if not self._registry.get_address(item)),
         )
         if is_detailed and (leader := self._terms.leader) is not None:
-            state = leader.store.state
+            state, aggregators = leader.store.state, leader.pool.list_health(self._node.config.aggregators)
             status = replace(
                 status,
-                aggregators=tuple(map(self._key_holders.omit_outdated_problem, leader.pool.list_health())),
+                aggregators=tuple(map(self._key_holders.omit_outdated_problem, aggregators)),
                 jobs=tuple(
                     leader.describe_job(job, has_history=False) for job in state.jobs if not job.has_ended
                 ),

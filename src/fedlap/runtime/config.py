@@ -81,6 +81,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Worker threads for hashing, folding and encoding. 0 is one per available core."""
     coordinators: Annotated[tuple[PeerConfig, ...], msgspec.Meta(min_length=1)]
     """The replicas that the node belongs to or works for. For a key holder: the key holders."""
+    aggregators: tuple[PeerConfig, ...] | None = None
+    """For a coordinator: those that its status lists even before they register. Any other may join too."""
     key_holder_policy: PrivacyPolicy | None = None
     operator_holds_keys: bool | None = None
     """For a key holder: its directory was written inside the cluster's. None counts as true.

@@ -21,6 +21,7 @@ from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.node_messages import AggregatorStatus, JobProgress, MergeRequest, RoundProgress
 from fedlap.protocol.operator_messages import AggregatorHealth
+from fedlap.runtime.config import PeerConfig
 from fedlap.runtime.revocations.store import RevocationStore
 from fedlap.runtime.signals import ChangeSignal
 
@@ -139,10 +140,17 @@ class AggregatorPool:
     def list_incarnations(self, job_id: str) -> dict[str, str]:
         return {node_id: item.status.get_incarnation(job_id) for node_id, item in self.live.items()}
 
-    def list_health(self) -> tuple[AggregatorHealth, ...]:
-        """List every aggregator that has ever answered a leader, until it is drained and has stopped."""
-        urls = self._store.state.aggregator_urls | {
-            address.node_id: address.url for address in self.registry.list_addresses()
+    def list_health(
+        self, configured_peers: Iterable[PeerConfig] | None = None
+    ) -> tuple[AggregatorHealth, ...]:
+        """List `configured_peers` and every aggregator that has ever answered a leader.
+
+        One that is drained and has stopped is omitted.
+        """
+        urls = {
+            **{peer.node_id: peer.url for peer in configured_peers or ()},
+            **self._store.state.aggregator_urls,
+            **{address.node_id: address.url for address in self.registry.list_addresses()},
         }
         return tuple(
             self._get_health(node_id, url)

@@ -58,6 +58,7 @@ class OperatorApi:
     ) -> None:
         self._require_leader = require_leader
         self._retained_job_count = node.config.retained_job_count
+        self._aggregator_peers = node.config.aggregators
         self._manifest_key = node.credentials.manifest_key
         self._space = space
         self._staging = BlobStaging(blobs, self._space)
@@ -216,7 +217,7 @@ class OperatorApi:
         leader = await self._confirm_leader()
         known_ids = {
             *leader.store.state.draining_node_ids,
-            *(item.node_id for item in leader.pool.list_health()),
+            *(item.node_id for item in leader.pool.list_health(self._aggregator_peers)),
         }
         if drain.node_id not in known_ids:
             raise NotFoundError(f"no aggregator {drain.node_id!r} has registered")

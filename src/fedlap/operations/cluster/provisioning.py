@@ -402,11 +402,13 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
         if topology.key_holder_policy
         else (directory / KEY_HOLDER_DIRECTORY_NAME).exists() or None
     )
+    aggregators = topology.aggregators if topology.get_role(peer) == "coordinator" else None
     if (node_directory / NODE_FILE_NAME).exists():
         update_node_settings(
             node_directory,
             site=peer.site,
             coordinators=topology.coordinators,
+            aggregators=aggregators,
             public_url=topology.public_url,
             key_holder_policy=topology.key_holder_policy,
             operator_holds_keys=operator_holds_keys,
@@ -422,6 +424,7 @@ def _write_settings(directory: Path, peer: PeerConfig, topology: Topology) -> No
             url=peer.url,
             public_url=topology.public_url,
             coordinators=topology.coordinators,
+            aggregators=aggregators,
             key_holder_policy=topology.key_holder_policy,
             operator_holds_keys=operator_holds_keys,
             enrolled_count=enrolled.count or None,
