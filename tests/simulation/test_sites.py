@@ -50,17 +50,22 @@ with contextlib.ExitStack() as stack:
     sites = [SiteAddresses([f"198.19.0.{index + 1}"], f"{240 + index}.0.0.0/8") for index in range(2)]
     connect_sites(stack, sites, 200, 0)
     phones = router.create_namespace(0, ipaddress.IPv4Network("240.0.0.0/24"))
-    stack.enter_context(socket.create_server(("198.19.0.2", 7000)))
-    connect = (
+    listener = stack.enter_context(socket.create_server(("198.19.0.2", 7000)))
+    listener.settimeout(10)
+    exchange = (
         "import socket, time; start = time.monotonic();"
-        "socket.create_connection(('198.19.0.2', 7000), 10, ('240.0.0.5', 0));"
+        "connection = socket.create_connection(('198.19.0.2', 7000), 10, ('240.0.0.5', 0));"
+        "connection.send(b'?'); assert connection.recv(1) == b'?';"
         "print(time.monotonic() - start)"
     )
-    subprocess.run([*phones.command_prefix, sys.executable, "-c", connect], check=True)
+    with subprocess.Popen([*phones.command_prefix, sys.executable, "-c", exchange]):
+        connection = stack.enter_context(listener.accept()[0])
+        connection.settimeout(10)
+        connection.send(connection.recv(1))
 """
 
 
 @needs_namespaces
-def test_a_phone_on_a_fleet_host_reaches_the_relay_of_another_site_with_the_delay():
+def test_a_phone_on_a_fleet_host_exchanges_data_with_the_relay_of_another_site_with_the_delay():
     command = ["unshare", "--map-root-user", "--net", sys.executable, "-c", CONNECT_TO_REMOTE_RELAY]
-    assert float(subprocess.check_output(command)) >= 0.2
+    assert float(subprocess.check_output(command)) >= 0.4

@@ -40,6 +40,8 @@ def connect_sites(
     sites = [site._replace(servers=list(set(map(socket.gethostbyname, site.servers)))) for site in sites]
     # A relay's packets come back from the delay with a source address of this namespace.
     Path("/proc/sys/net/ipv4/conf/all/accept_local").write_text("1")
+    # The kernel does not forward a packet that it has already matched to a relay's socket.
+    Path("/proc/sys/net/ipv4/ip_early_demux").write_text("0")
     devices = {
         (source, target): f"{_LINK_PREFIX}{source}-{target}"
         for source, target in itertools.permutations(range(len(sites)), 2)
