@@ -50,6 +50,14 @@ def test_a_chat_is_in_at_most_one_period(tmp_path, time_zone, caplog, created_at
     assert count_chats() == 1
 
 
+@pytest.mark.parametrize(("field_name", "is_logged"), [("created_at", False), ("createdAt", True)])
+def test_a_client_logs_that_it_has_no_chat_of_the_periods(tmp_path, caplog, field_name, is_logged):
+    record = {"messages": create_messages("a", "b"), field_name: "2027-01-15"}
+    ChatFile(write_records(tmp_path / "chats", [record])).select_periods(("2027-01",))
+
+    assert ("no chat has a `created_at` in the job's periods (2027-01)" in caplog.text) == is_logged
+
+
 def test_chats_of_other_periods_change_no_selected_row(tmp_path):
     def create_record(index, day):
         return {"messages": create_messages("a", f"b{index}"), "created_at": day}

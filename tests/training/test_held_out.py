@@ -2,6 +2,7 @@
 
 import json
 import random
+import unicodedata
 from datetime import datetime
 from types import SimpleNamespace
 
@@ -9,6 +10,7 @@ import pytest
 from transformers.utils import chat_template_utils
 
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.chats.files import ChatFile
 from fedlap.training.encoding.templates import ChatTemplate
 from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import (
@@ -87,6 +89,15 @@ def test_no_reply_is_both_trained_and_held_out(tmp_path, edit, opening_count, gr
 
     assert held_out and not trained & held_out
     assert trained | held_out >= {f"r{index}" for index in range(100)}
+
+
+def test_unicode_normal_form_does_not_change_which_chats_are_held_out(tmp_path):
+    def list_held_out_flags(form):
+        texts = (unicodedata.normalize(form, f"Café {index}") for index in range(100))
+        records = [{"messages": create_messages(text, text)} for text in texts]
+        return ChatFile(write_records(tmp_path / form, records)).index["is_held_out"].tolist()
+
+    assert any(flags := list_held_out_flags("NFC")) and flags == list_held_out_flags("NFD")
 
 
 def test_a_tenth_of_the_chats_is_held_out_although_all_have_the_same_question(tmp_path):

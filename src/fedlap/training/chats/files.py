@@ -148,7 +148,11 @@ class ChatFile:
             if invalid_lines := index["line_number"][index["creation_day"] == INVALID_DAY].tolist():
                 count = format_count(len(invalid_lines), "chat", "chats")
                 logger.warning("skipped %s, from line %d: %s", count, invalid_lines[0], INVALID_DAY_CAUSE)
-            index = index[np.isin(index["creation_day"], days)]
+            if not (index := index[np.isin(index["creation_day"], days)]).size:
+                logger.warning(
+                    "no chat has a `created_at` in the job's periods (%s), so the client sends zeros",
+                    ", ".join(periods),
+                )
         index["is_held_out"] = select_held_out_keys(index["held_out_key"])
         self.index = index
 

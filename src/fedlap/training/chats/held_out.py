@@ -1,6 +1,7 @@
 """Which chats are held out of training. See journal/held-out-choice.md."""
 
 import hashlib
+import unicodedata
 from collections.abc import Iterable
 from dataclasses import replace
 from itertools import compress
@@ -25,7 +26,8 @@ def _hash_exchange(chat: Chat, start: int) -> tuple[int, int] | None:
     if "user" not in roles[start:] or "assistant" not in roles[(start := roles.index("user", start)) :]:
         return None
     stop = roles.index("assistant", start)
-    words = [chat.messages[index]["content"].casefold().split() for index in (start, stop)]
+    texts = (unicodedata.normalize("NFC", chat.messages[index]["content"]) for index in (start, stop))
+    words = [text.casefold().split() for text in texts]
     return int.from_bytes(hashlib.sha256(msgspec.json.encode(words)).digest()), stop
 
 
