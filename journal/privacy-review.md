@@ -87,3 +87,60 @@ Each guard was removed in a copy of the source, and the tests of its area were r
 - The client's ledger lives in its directory. The key holders enforce each job's cap, but not `max_epsilon` over jobs.
 - A job's key is deleted only when the leader reports the job's end. A single key holder with a rolled-back disk releases twice.
 - The key holders do not check a descriptor's schedule or block sizes, so an operator can stop them.
+
+# Review of 0.5.0
+
+A model reviewer that wrote none of the code read 56a97a04 against P5 and P6, after the [third review](privacy-review-3.md). It then used the client from the manual.
+It found no sequence of crashes, retries, restores or concurrent jobs that exceeds an epsilon, reuses a mask or noise, or releases a sum twice or below the minimum size.
+That verdict comes from reading. Each fault below had a failing test first.
+
+## Faults
+
+| | Fault | How it shows | Outcome |
+|---|---|---|---|
+| 1 | A reference was verified only if the client had a held-out example | The operator names any stored blob as an evaluation's baseline. The client then resyncs exactly if a held-out chat encodes, and pays no budget | The reference is written and verified before any chat is read |
+| 2 | A failed write of a block was raised by whichever call returned next | The operator names such a blob as a new revision. An idle trainer fails the write, while a busy one fails a round and loads the model again, which its check-ins show | Each error has its call's number. Behind an uncollected round, the next round raises it |
+| 3 | The manual said that a small client's load cannot depend on the text | An added token beyond the model's embeddings skips every chat with that word: 0 tokens against 31 in the test. That also turns 1 and 2 into searches for a word | Open. The manual and the known issues say so |
+| 4 | The hash that holds a chat out depended on its Unicode normal form | A copy in NFD of a trained chat could be evaluated | It hashes NFC |
+| 5 | A client without a chat in the job's periods logged nothing | An application that writes `createdAt` sends zeros for a whole job | It logs a warning |
+
+The tests of 1 and 2 are the last three of `tests/client/test_public_times.py`. They use the learner on a virtual clock, not a cluster.
+
+**Options for 1 and 2.** The store trusts that a digest names a block of the right size, and that a GGUF file holds the blocks that the descriptor lists.
+
+| Option | Outcome |
+|---|---|
+| Check a blob's size when it is opened | The reviewer's first idea. It misses a false digest in `base.blocks` |
+| Hash each revision before the trainer gets it | Not built. It adds a pass over the model to a newcomer's first evaluation, and misses an intact revision that a back end cannot read back |
+| Hide a reference's errors | Not built. A reference that a disk has damaged would never be repaired |
+| **Make the failure and its report independent of the chats** | It holds for any cause. A client without a held-out chat now writes the references too, in time that its schedule had already reserved |
+
+A trainer that is still busy after its round's collection reports the error later. The manual lists that under the device's load.
+
+**Why 3 stays.** Refusing ids beyond the embeddings closes one construction, but a vocabulary decides the number of tokens in any case.
+Only synthetic steps that fill every round would hide it, at the cost of battery on each device with few chats.
+
+## What held
+
+| Read | Reason |
+|---|---|
+| Norms, allowance, both ledgers | A norm follows from public values alone. The client saves its charge before the update, also across a change of job or enrolment. The key holders charge under one lock, and count every job's open rounds |
+| Periods | Costs count by overlapping days. Turning periods off and on sets a new `budget_start`, and a client takes the later of two |
+| Noise and masks | The draws of a block's previous pass come from the record, and new ones from the term's secret. Statistics and values use disjoint positions. GCM with a zero nonce gives the counters of CTR from 2 on. Every encoding has a new secret |
+| Releases | A mask sum is served only after the release is flushed, also when writes are shared |
+| Exclusion | The stages and the recovery rule are as the third review traced them |
+| Evaluation jobs | The complemented fields keep the squared norm within 112, and a client without a held-out chat sends an update of the same size |
+| Spool and receive buffers | Files are unlinked and never reused. The hasher, the sampler and the fold copy what they keep of a buffer, and a short file read raises |
+| Issuer, attributes, signed URLs | The client takes the stricter policy and refuses two subjects. A renewal keeps the evaluation set. Attributes are constants. A signed request reaches only the catalog, and carries no token |
+| Engine | No message has a token id, and each tensor is read whole when it is set, so a truncated file fails the load whatever the chats |
+
+**Tried** on a cluster of three processes with a monthly budget, a tiny GGUF model and the engine:
+
+- Two jobs at epsilon 4, with one client killed three times. Each ledger ended at epsilon 4.000 per job. A chat's marker words were in no log, and in no file of a server or of a client's directory.
+- A deleted and restored chat file, a full disk and an overwritten seed file each cost some rounds. A read-only directory, a revoked token and an expired one end the client with the cause.
+  With a revoked credential it logs the refusal and retries, and the job's status counts it.
+- Of the variants of two chat files, as Windows and spreadsheets save them, only the one of fault 4 gave a wrong result without a warning.
+- 6,000 mutated records put no message's content in a log or an error. A field's name or a part's `type` of up to 32 characters is quoted in the client's own log, by design.
+
+**Not read:** the engine's kernels, the PyTorch back end and Jinja's process, the JavaScript client, the coordinators' seal and selection, the key holders' migration, the revocation list, and TLS.
+Bootstrap enrolment was read but not run.

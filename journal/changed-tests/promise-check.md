@@ -10,3 +10,11 @@
 | Participation | None | A device, a raw client and a synthetic client must each deliver updates in two jobs | Two of these parties had stopped taking part unnoticed |
 
 Raw clients do not count as able to pay, because they skip rounds for good. A client's costs are bounded from above, with every assigned round as paid, so a stall within that margin is accepted.
+
+## Review
+
+A model reviewer that wrote none of these changes read them and their tests, and did not run the check. **It accepts all four.** A stall whose status names another cause still fails after 120 s,
+and `test_job_may_wait_for_budget_only_while_fewer_than_min_updates_clients_can_pay` shows that a false report of spent budgets is found, with and without eligibility. Two gaps were passed to the author:
+
+- Only clients with a `PresenceChanged` record count as able to pay, and an idle synthetic client has none. A scheduler that never invites such a client would pass.
+- The replay uses a `GET` whenever a payload's file is missing, and does not check that the update is synthetic or empty.
