@@ -58,4 +58,4 @@ So the cores suffice: the servers used a sixth of them. The limits were elsewher
 - **The returned site** held no update in round 8, probably because a client keeps the site that it chose at its invitation.
 - **The start.** Round 1 had only 7,294 members. The first plan took the median training time for 139 s instead of 160, and round 2 then had 692 idle members.
 
-Importing and replicating the 6 GB model took 5 minutes before round 1. The fixes above have not run at this size.
+Importing and replicating the 6 GB model took 5 minutes before round 1. [The whole run](target-runs.md) has these fixes, and found that in this one phones could still not send data to another site.
