@@ -98,12 +98,12 @@ def test_a_job_with_one_client_more_than_its_smallest_cohort_finishes_or_spends_
     assert service.job.latest_version in (0, 24)
 
 
-def run_partial_fleet(rounds, block_count, population, present_count, cohort_size, min_updates):
+def run_partial_fleet(rounds, block_count, population, present_count, cohort_size, min_updates, **fleet):
     random.seed(1)
     scenario = Scenario(
         rounds=rounds,
         model=ModelTable(block_count=block_count, block_parameters=100_000),
-        fleet=FleetTable(population=population, clients_per_round=cohort_size, train_seconds=12.0),
+        fleet=FleetTable(population=population, clients_per_round=cohort_size, train_seconds=12.0, **fleet),
         job={"fleet_size": None, "min_updates": min_updates},
     )
     service = Service(scenario, Assumptions())
@@ -133,11 +133,22 @@ def test_a_job_that_just_enough_clients_can_pay_for_finishes(settings):
     assert run_partial_fleet(*settings).job.phase == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cohort limit is an estimate")
 def test_budget_is_left_for_the_last_round():
     """Which of these jobs stop depends on the exact deadlines."""
     cases = [(8, 2, population, 17, 11, 5) for population in (210, 220, 230)] + [(8, 2, 190, 10, 7, 3)]
     assert {run_partial_fleet(*settings).job.phase for settings in cases} == {"finished"}
+
+
+def test_replacing_a_dropout_does_not_spend_the_budgets_of_all_ready_clients():
+    jobs = [run_partial_fleet(6, 2, 130, count, 13, 6, dropout_fraction=0.15).job for count in (15, 16, 17)]
+    assert [job.phase for job in jobs] == ["finished"] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cohort limit is an estimate")
+def test_budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one():
+    cases = [(5, 4, 90, 16, 9, 9), (6, 2, 44, 12, 11, 8), (6, 2, 44, 13, 11, 8)]
+    services = [run_partial_fleet(*item, dropout_fraction=share) for item in cases for share in (0.0, 0.06)]
+    assert {service.job.phase for service in services} == {"finished"}
 
 
 def test_the_budgets_limit_round_2_before_the_first_plan():

@@ -30,7 +30,12 @@ class BudgetSupply:
     def __init__(self, job: JobDescriptor, fleet: FleetSample) -> None:
         self._job = job
         self._fleet = fleet
+        self._member_ids: dict[int, set[str]] = {}
+        """By open round."""
         self.read_sample()
+
+    def record_cohorts(self, cohorts: Sequence[Cohort]) -> None:
+        self._member_ids = {cohort.round: set(cohort.client_ids) for cohort in cohorts}
 
     def read_sample(self) -> None:
         """Update the estimates from the fleet's sample."""
@@ -64,13 +69,16 @@ class BudgetSupply:
         measured = self._get_measured_clients()
         return client_id not in measured.values and measured.is_sampled(client_id)
 
-    def get_affordable_count(self, check_in: CheckIn) -> int:
-        """A client without a report may be able to pay for as many rounds as any other could."""
+    def get_affordable_count(self, client_id: str, check_in: CheckIn) -> int:
+        """Return the rounds that the client can pay for after the open rounds of which it is a member.
+
+        A client without a report may be able to pay for as many rounds as any other could.
+        """
         if is_unable_to_train(check_in):
             return 0
         if check_in.budget is None:
             return max(self._initial_client_counts, default=0)
-        return self._count_affordable_rounds(check_in.budget)
+        return self._count_unassigned_rounds(client_id, check_in.budget)
 
     def describe_shortage(self, loading_count: int) -> str | None:
         """Return why round 1 must not open, with the remedy. A stated fleet_size overrides the estimate.
@@ -97,27 +105,20 @@ class BudgetSupply:
             f"{max(able_count, job.spec.clients_per_round)}, or with the number that will take part"
         )
 
-    def compute_cohort_limit(self, round_count: int, open_cohorts: Sequence[Cohort] = ()) -> float:
-        """Return the cohort size at which the budgets last for `round_count` rounds after the open ones."""
-        if round_count == 0:
+    def compute_cohort_limit(self) -> float:
+        """Return the cohort size at which the budgets last for the rounds after the open ones."""
+        job = self._job
+        if (round_count := job.spec.rounds - max(self._member_ids, default=0)) == 0:
             return math.inf
         self.read_sample()
         measured, client_counts = self._get_measured_clients(), self._client_counts.copy()
-        budgets = {key: client.budget for key, client in measured.values.items() if client.budget}
-        unpaid_counts = Counter(
-            client_id
-            for cohort in open_cohorts
-            for client_id in budgets.keys() & cohort.client_ids
-            if budgets[client_id].last_charged_round < cohort.round
-        )
-        for client_id, unpaid_count in unpaid_counts.items():
-            affordable_count = self._count_affordable_rounds(budgets[client_id])
-            client_counts[affordable_count] -= measured.weight
-            client_counts[max(affordable_count - unpaid_count, 0)] += measured.weight
-        version = min((cohort.round - 1 for cohort in open_cohorts), default=0)
+        for client_id, client in measured.values.items():
+            if client.budget:
+                client_counts[self._count_affordable_rounds(client.budget)] -= measured.weight
+                client_counts[self._count_unassigned_rounds(client_id, client.budget)] += measured.weight
+        version = min(self._member_ids, default=1) - 1
         client_count = self._known_count + self._predict_arrivals(round_count, version)
         limit = self._estimate_update_count(client_counts, round_count, client_count) / round_count
-        job = self._job
         if job.spec.fleet_size is not None or version > 0:
             return limit
         # The first cohorts precede any rate of arrivals. They spend only the surplus of describe_shortage.
@@ -167,6 +168,13 @@ class BudgetSupply:
 
     def _count_affordable_rounds(self, budget: BudgetReport | None) -> int:
         return min(budget.remaining_rounds, self._job.spec.rounds) if budget else 0
+
+    def _count_unassigned_rounds(self, client_id: str, budget: BudgetReport) -> int:
+        last_round = budget.last_charged_round
+        unpaid_count = sum(
+            client_id in ids for number, ids in self._member_ids.items() if number > last_round
+        )
+        return max(self._count_affordable_rounds(budget) - unpaid_count, 0)
 
     def _get_measured_clients(self) -> ClientSample:
         sample = self._fleet.measured.get(self._job.job_id) if self._job.guarantee else None

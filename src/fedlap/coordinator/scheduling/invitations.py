@@ -332,6 +332,7 @@ class Invitations:
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         self._oldest_member_ids = {client_id for cohort in job.cohorts[:1] for client_id in cohort.client_ids}
         self.withdrawn_ids &= self._member_ids
+        self.supply.record_cohorts(job.cohorts)
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
         if has_new_round:
@@ -359,9 +360,9 @@ class Invitations:
 
     def limit_cohort_size(self, cohort_size: int, is_budget_limited: bool) -> None:
         self.cohort_size, self.is_budget_limited = cohort_size, is_budget_limited
-        reports = (self.clients[key].report for key in self._member_ids & self.clients.keys())
-        counts = sorted(map(self.supply.get_affordable_count, reports))
-        self._replaceable_counts = counts[::-1] if self.is_budget_limited else []
+        member_ids = self._member_ids & self.clients.keys() if is_budget_limited else ()
+        counts = (self.supply.get_affordable_count(key, self.clients[key].report) for key in member_ids)
+        self._replaceable_counts = sorted(counts, reverse=True)
         if is_budget_limited:
             self._reinstate_interrupted_clients()
 
@@ -424,7 +425,8 @@ class Invitations:
             return True
         counts = self._replaceable_counts
         lead_rounds = compute_budget_lead(self._job, self.latest_version + self._job.open_round_count + 1)
-        if counts and self.supply.get_affordable_count(report.check_in) >= counts[-1] + lead_rounds:
+        affordable_count = self.supply.get_affordable_count(report.client_id, report.check_in)
+        if counts and affordable_count >= counts[-1] + lead_rounds:
             counts.pop()
             return True
         is_invited = self.budget.try_spend(report.check_in, self.latest_version, is_early)

@@ -23,8 +23,9 @@ from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.job import JobDescriptor
 
 BUDGET_REMEDY = (
-    "budgets never refill, so start clients that have not trained yet, or continue the job with a higher "
-    "privacy_epsilon and the real fleet_size (docs/runbook.md#clients-have-spent-their-budgets)"
+    "budgets never refill, so start clients that have not trained yet, export the latest version, which "
+    "keeps the stated epsilon, or continue the job with a higher privacy_epsilon and the real fleet_size "
+    "(docs/runbook.md#clients-have-spent-their-budgets)"
 )
 _HISTORY_ROUNDS = 8
 _REFRESHES_PER_ROUND = 8
@@ -232,9 +233,7 @@ class Scheduler:
 
     def _update_cohort_limit(self) -> None:
         job, invitations = self.descriptor, self.invitations
-        open_cohorts = [Cohort(item.number, item.client_ids) for item in self.open_rounds]
-        round_count = job.spec.rounds - max((cohort.round for cohort in open_cohorts), default=0)
-        limit = invitations.supply.compute_cohort_limit(round_count, open_cohorts)
+        limit = invitations.supply.compute_cohort_limit()
         # Scarce budgets pay for spare members only once dropouts have been measured.
         delivery_share = self.estimator.delivery_share if invitations.latest_version else 1.0
         min_size = compute_min_cohort_size(job, delivery_share)
@@ -318,12 +317,14 @@ class Scheduler:
 
     def _plan_refill(self, now: float) -> CohortChange:
         """Give the oldest open round other clients, and the next one too, which has lost the same ones."""
-        oldest, max_size = self.open_rounds[0], self.descriptor.max_cohort_size
+        oldest = self.open_rounds[0]
+        required_size = len(oldest.client_ids) + oldest.count_missing_members(now)
+        # More members would spend the privacy budgets of the later rounds.
+        max_size = min(max(self._cohort_limit, required_size), self.descriptor.max_cohort_size)
         span = RoundSpan(now, now + oldest.plan.window_seconds, oldest.plan) if oldest.plan else None
         ready_ids = self._list_candidate_ids(oldest, span, (), min_fit=0.0)
         # Only replacements give a round more than max_size clients in total, so it gets as few as it needs.
-        replacement_count = oldest.count_missing_members(now) - (max_size - len(oldest.client_ids))
-        replaceable_ids = oldest.list_replaceable_ids(now)[: max(replacement_count, 0)]
+        replaceable_ids = oldest.list_replaceable_ids(now)[: max(required_size - max_size, 0)]
         cohorts, replaced_ids = [], set[str]()
         for item in self.open_rounds:
             removable_ids = [

@@ -99,7 +99,7 @@ def select_cohort(
     def rank_client(client: InvitedClient) -> tuple[bool, float]:
         if supply is not None:
             lead_rounds = (compute_budget_lead(job, number) - 1) * (client.client_id in member_ids)
-            return False, -supply.get_affordable_count(client.report) - lead_rounds
+            return False, -supply.get_affordable_count(client.client_id, client.report) - lead_rounds
         tenure_share = max(client.step_share, _MIN_TENURE_SHARE)
         return client.was_assigned, client.report.contributed_rounds / tenure_share
 
