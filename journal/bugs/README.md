@@ -246,7 +246,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A congested leader stayed after several others were replaced](new-successive-congested-leaders.md)
 - [A blob that changed before its first scrub counted as verified](new-change-before-first-scrub.md)
 - [Clients that had withdrawn once kept budgets that the last rounds needed](new-interrupted-clients-strand-budgets.md)
-- [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md) (partly open)
+- [The cohort limit ignored the cost of a repeated block](new-cohort-limit-ignores-repeats.md)
+- [A refill ignored the cohort limit, and spent a job's last budgets](new-refill-ignores-cohort-limit.md) (partly open)
 - [A pause lost the losses that showed a divergence](new-pause-loses-losses.md) (closed by [paired evaluation](../paired-evaluation.md))
 - [A restore rejected the revocations that a leader with a wrong clock had signed](new-revocations-signed-with-wrong-clock.md)
 - [Status gave wrong remedies during an address change, and omitted an aggregator's clock](new-status-address-and-aggregator-clock.md)

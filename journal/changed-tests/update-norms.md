@@ -15,3 +15,4 @@
 | `tests/deterministic/checks.py`, `benchmarks/promise_check/refusals.py` | Weigh each update by its stated norm | The same |
 | `aggregation_error` | [Its reference under a guarantee](../bugs/F-aggregation-error.md) is the job's weighted sum | Updates have weights now |
 | `test_the_finished_job_states_the_gain_that_its_clients_measured` | The trainers' update no longer depends on their step count. The assertions, rounds and deadlines are the same | The gain was proportional to the steps: 0.15 nats with all 20, and 0.058 with 8, against an interval of 0.054 to 0.083. Under load, deadlines cut the steps. It now passes with one step a round |
+| `test_budget_is_left_for_the_last_round` | No longer expected to fail. A new test has the jobs that still stop | [A fix](../bugs/new-refill-ignores-cohort-limit.md) |
