@@ -47,7 +47,8 @@ def issue_token(
     from fedlap.operations.enrolment.client_lists import read_client_ids
     from fedlap.operations.enrolment.device_profiles import write_device_profiles
     from fedlap.security.tokens import read_unverified_claims
-    from fedlap.transport.config import write_access_profile
+    from fedlap.storage.toml_files import validate_output_path
+    from fedlap.transport.config import AccessProfile, write_access_profile
 
     if devices is not None:
         if subject is not None or role != "device" or output is None:
@@ -58,6 +59,8 @@ def issue_token(
         return
     if subject is None:
         raise typer.BadParameter("give a SUBJECT or --devices FILE")
+    if output is not None:
+        validate_output_path(output, AccessProfile)
     profile = create_access_profile(cluster, role, subject, days * 86_400)
     if output is None:
         typer.echo(profile.token)

@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from fedlap.protocol.encoding import Count, Identifier, SiteName
+from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.key_holder_messages import CredentialSummary
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.runtime.cpus import count_usable_cpus
@@ -165,7 +166,10 @@ def _read_node_file(path: Path) -> dict[str, Any]:
 
 
 def load_node_config(directory: Path) -> NodeConfig:
-    path = directory / NODE_FILE_NAME
+    if not (path := directory / NODE_FILE_NAME).exists():
+        raise NotFoundError(
+            f"{directory} is not a node's directory, such as nodes/NODE_ID: it has no {NODE_FILE_NAME}"
+        )
     return convert_document(_read_node_file(path) | {"directory": directory.absolute()}, NodeConfig, path)
 
 

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 import tomli_w
 
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.validation import explain_error
 from fedlap.storage.durable import (
     SECRET_FILE_MODE,
@@ -56,13 +56,30 @@ def _encode_document(document: object) -> bytes:
     return tomli_w.dumps(_remove_nulls(msgspec.to_builtins(document)), multiline_strings=True).encode()
 
 
+def validate_output_path(path: Path, document_type: type) -> None:
+    """Raise ConflictError if writing a `document_type` to `path` would replace another kind of file."""
+    if path.is_file() and path.stat().st_size:
+        try:
+            load_toml_file(path, document_type)
+        except InvalidInputError as error:
+            raise ConflictError(
+                f"{path} exists, and is not an earlier output of this command. Choose another path, "
+                f"or delete it ({error})"
+            ) from error
+
+
 def write_toml_file(path: Path, document: object) -> None:
     """Write `document` atomically and durably, readable by its owner only."""
     write_output_files({path: _encode_document(document)}, SECRET_FILE_MODE)
 
 
 def write_toml_files(directory: Path, documents: Mapping[str, object]) -> None:
-    """Write NAME.toml for each of `documents`, like write_toml_file, but with one sync of the directory."""
+    """Write NAME.toml for each of `documents`, like write_toml_file, but with one sync of the directory.
+
+    Write nothing if one would replace another kind of file.
+    """
+    for name, document in documents.items():
+        validate_output_path(directory / f"{name}.toml", type(document))
     directory = Path(os.path.realpath(directory))
     create_directory_durably(directory.parent)
     directory.mkdir(mode=0o700, exist_ok=True)

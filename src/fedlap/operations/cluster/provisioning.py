@@ -285,7 +285,10 @@ def is_cluster_directory(directory: Path) -> bool:
 
 def load_topology(directory: Path) -> Topology:
     if not has_topology(directory):
-        raise NotFoundError(f"{directory} is not a cluster directory; create one with `fedlap cluster init`")
+        raise NotFoundError(
+            f"{directory} has no {TOPOLOGY_FILE_NAME}. Set --cluster or FEDLAP_CLUSTER to the directory "
+            "from `fedlap cluster init`, or for key holders --directory or FEDLAP_KEY_HOLDERS to theirs"
+        )
     return read_topology_file(directory / TOPOLOGY_FILE_NAME)
 
 

@@ -40,7 +40,7 @@ from fedlap.protocol.periods import PeriodLength, Periods
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.security.machines import GRANT_NAME
 from fedlap.security.tokens import Identity, TokenVerifier, read_unverified_claims
-from fedlap.storage.toml_files import load_toml_file, write_toml_file, write_toml_files
+from fedlap.storage.toml_files import load_toml_file, validate_output_path, write_toml_file, write_toml_files
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile
 
 _SEPARATION_ERROR = (
@@ -145,6 +145,7 @@ def write_grant(
     It shares the id of the previous one, unless `replaces_earlier` is set or that id is revoked.
     """
     load_policy(directory)
+    validate_output_path(output_path, KeyHolderGrant)
     authority = load_authority(directory)
     verifier = TokenVerifier((), revocations=list_revocations(directory))
     if replaces_earlier or verifier.is_revoked(
