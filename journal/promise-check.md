@@ -344,7 +344,8 @@ The duplicated, corrupted and over-budget uploads reached only the first jobs. N
 |---|---|
 | Each party must deliver updates in two jobs, and the statistics count each party's updates | The failed run's records give both findings. The suite removes a party's answers |
 | A job may wait for budget only if fewer than `min_updates` clients can pay for its round | The failed run's records give "4 clients can pay for its next round, such as device-0". The suite has 12 cases |
-| A GGUF base, with the engine on the devices | See the planted bugs below |
+| A GGUF base, with the engine on the devices | A client that never writes a correction into the engine, and reports the expected checksum: 36 findings in 47 hashed rounds |
+| The resync check meets devices again | A client that ignores `stale`: 1 finding from 4 such answers. Short runs have few, so this check needs long ones |
 
 Rejected: a larger fleet or fewer continuations, which would have hidden the cause, and accepting any stall whose status names the budgets, which would have accepted this one.
 
@@ -357,8 +358,33 @@ One run had reported two updates of a round 1 that were answered `counted` and n
 
 That is an inference from the code and the counts, because the records are lost.
 
+## Each promise and its check
+
+[tests/README.md](../tests/README.md) names the directed tests. This table says what the promise check adds under random faults.
+
+| Promise | Source | Checked in the record |
+|---|---|---|
+| A version is durable on a majority before its announcement, and never lost or altered | Brief; P1 | Every disk before each announcement and after each crash; one chain per job; backups and a restore |
+| An update counts at most once, in its round; retries are harmless; answers are true | Brief; P2 | Contributor lists, every version recomputed, every answer, and a replay of every update |
+| Versions arrive in order without gaps, and a corrected block matches | Brief; P3 | Manifests and installs of all clients; the devices' own hashes of their tensors |
+| A stale update is refused and forces a resync; no round mixes versions | Brief; P4 | Bases of counted updates and trained rounds; a download after each `stale` |
+| One release per round, no small sum, no update after its round | P5 | The key holders' answers; the aggregators' open files |
+| Epsilon per job, account and period | P6; shared-fleet.md | Each client's costs, the noise of each version, and the reason of each refusal and wait. Periods need `--budget-period` |
+| A version has `min_updates` updates; clients cannot read masters or lists | guarantees.md | Contributor lists; the raw clients' downloads |
+| Commands are linearisable, and a deposed leader answers none | operations-api.md | Every command against the audit log |
+| Jobs share a fleet: one job per client, eligibility, `--after`, sources | shared-fleet.md | Training spans, assignments and version 0 |
+| An evaluation compares the named versions | shared-fleet.md | Each client's difference, and the published result |
+| A lost site is excluded, survivors restart on any disk, and it is readmitted | guarantees.md | The directed phase after the random faults |
+| Enrolment, renewal, expiry and revocation | enrolment.md; access.md | Each answer of the issuer, and of an aggregator to a token |
+| A GGUF base and the engine hold a version's exact bytes | gguf.md; engine.md | The hashes of the engine's tensors, with `--model-and-chats` |
+| A planned stop costs no answer | operations.md | All of the above, with `--planned-stops` |
+| No chat text leaves a client; fixed timing; roles; exports; key rotation; upgrades | Brief; privacy.md; access.md; jobs.md | No. Directed tests only |
+| Transfers hide behind training; aggregation streams | Brief | No. The scenarios measure them |
+
 ## Not covered
 
+- A shipped client's own renewal: the raw clients and the enrolled devices renew, and the four devices have fixed profiles.
+- An evaluation's result that is withheld. With six clients the noise often hides their number, and the check does not recompute that rule.
 - Uploads that are answered after a restore, for jobs from before it: their contributor lists may be lost.
 - Pairwise and one-way cuts and slow links, which are faults of `fedlap simulate` and of the deterministic simulation.
 - Job expiry, drains and the issuer's caps under random faults. They have directed tests only.

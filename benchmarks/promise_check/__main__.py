@@ -27,6 +27,7 @@ def run_locally(
     secure_aggregation: bool = True,
     budget_period: bool = False,
     fault_seconds: float = 120.0,
+    planned_stops: bool = False,
     base_port: int = 7400,
     model_and_chats: tuple[Path, Path] | None = None,
 ) -> None:
@@ -43,7 +44,7 @@ def run_locally(
     scenario = job.create_scenario(
         rounds, clients_per_round, coordinators, seed, block_parameters, **settings
     )
-    local_run = local.LocalRun(run, scenario, base_port)
+    local_run = local.LocalRun(run, scenario, base_port, planned_stops)
     for path, name in zip(model_and_chats or (), (job.MODEL_FILE_NAME, job.CHAT_FILE_NAME), strict=False):
         shutil.copy(path, run.cluster_directory / name)
     asyncio.run(local_run.run_jobs(fault_seconds))

@@ -55,6 +55,7 @@ _SITE_LOSS_INTERVAL_SECONDS = 60.0
 _MAX_PROGRESS_WAIT_SECONDS = 15.0
 _DEPOSED_SECONDS = 3.0
 _RESTORED_SECONDS = 5.0
+_TERMINATION_TIMEOUT_SECONDS = 20.0
 
 
 class ClientProcess(ChildProcess):
@@ -76,7 +77,10 @@ def _get_role_name(member: Member) -> str:
 
 
 class LocalRun:
-    def __init__(self, run: RunDirectory, scenario: Scenario, base_port: int) -> None:
+    def __init__(
+        self, run: RunDirectory, scenario: Scenario, base_port: int, has_planned_stops: bool
+    ) -> None:
+        self._actions = _ACTIONS + ("terminate", "terminate") * has_planned_stops
         self._run, self._scenario, self._random = run, scenario, random.Random(scenario.seed)
         self._directories = cluster, records = run.cluster_directory, run.results_directory
         self._writer, self._follower = HistoryWriter(records, "faults"), HistoryFollower(records)
@@ -243,7 +247,7 @@ class LocalRun:
             while time.monotonic() < end_time:
                 await self._wait_for_versions(self._random.choice((0, 2, 4)))
                 await asyncio.sleep(self._random.uniform(0, 1))
-                action, group = self._random.choice(_ACTIONS), self._random.choice(_GROUPS)
+                action, group = self._random.choice(self._actions), self._random.choice(_GROUPS)
                 if action == "depose":
                     await self._depose_leader(self._random.choice(_REPLICA_ROLES[:1] + _REPLICA_ROLES))
                     continue
@@ -390,6 +394,12 @@ class LocalRun:
             action = await self._limit_action(member, action)
         label = f"{action} at {step}" if step else action
         self._writer.flush_records(FaultStarted(time.time(), 0, label, (member.name,)))
+        if action == "terminate":
+            action = "kill"
+            if not member.has_exited:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(member.terminate_process(), _TERMINATION_TIMEOUT_SECONDS)
+                await member.kill_processes()
         if is_killed := action not in ("pause", "hang_fsync"):
             await self._kill_process(member)
             if action == "kill":

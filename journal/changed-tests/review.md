@@ -95,3 +95,11 @@ The same reviewer read every removed line of the tests, and the changes of the h
 | "The last cohorts spend the reserve" is no longer expected to fail | The known issue remains, **now without a test.** 121 random small jobs that started, 101 of them with the fewest clients that let them, all finished. So it is either fixed or rare |
 | The padded seal has a cohort of six | As strict, by a second model's reading. The seed, the limit and the three pads stay, the job is still plain by default, and both parts remain small enough to be padded |
 | A lost disk readmits no revoked device, without `--urgent` | Stricter, by the same reading. It keeps the acceptance before the revocation, adds the refusal after it, and leaves the checks of the lost disk unchanged |
+
+## From 56a97a04 to the release
+
+Another model reviewer, which wrote none of the product, read each product commit and each changed check. A second model reviewed [its own changes](promise-check.md).
+
+| Changed check | Verdict |
+|---|---|
+| `test_the_finished_job_states_the_gain_that_its_clients_measured` has an update that is independent of the step count | As strict. Its subject is that the stated gain matches the clients' losses, and those assertions, the rounds and the deadlines stay. No promise says that a deadline leaves all steps |
