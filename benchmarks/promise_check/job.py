@@ -59,6 +59,11 @@ def _count_population(clients_per_round: int) -> int:
     )
 
 
+def list_client_ids(clients_per_round: int) -> list[str]:
+    indices = range(len(DEVICE_IDS + RAW_CLIENT_IDS), _count_population(clients_per_round))
+    return [*DEVICE_IDS, *RAW_CLIENT_IDS, *(f"synthetic-{index}" for index in indices)]
+
+
 def get_attributes(client_id: str) -> dict[str, int]:
     """Raw clients report none, so no job with an eligibility may assign them."""
     return {} if client_id in RAW_CLIENT_IDS else {"half": int(client_id.rpartition("-")[2]) % 2}
@@ -68,11 +73,7 @@ def write_profiles(cluster_directory: Path, clients_per_round: int) -> None:
     """Also keep every job from expiring, because the check reads them all at the end."""
     for peer in load_topology(cluster_directory).coordinators:
         update_node_settings(get_node_directory(cluster_directory, peer.node_id), retained_job_count=1000)
-    client_ids = [*DEVICE_IDS, *RAW_CLIENT_IDS]
-    client_ids += [
-        f"synthetic-{index}" for index in range(len(client_ids), _count_population(clients_per_round))
-    ]
-    for client_id in client_ids:
+    for client_id in list_client_ids(clients_per_round):
         profile = create_access_profile(cluster_directory, "device", client_id)
         write_access_profile(cluster_directory / f"{client_id}.toml", profile)
 
@@ -207,7 +208,9 @@ class JobCollector:
         def replay_update(update: _Replay, url: str, may_be_behind: bool = False) -> None:
             path = records.get_payload_directory(self._record_directory) / update.digest
             # Synthetic and empty updates have no stored payload. A GET has the same final answers as a PUT.
-            data, extent = (path.read_bytes(), slice(0, None)) if path.exists() else (b"", None)
+            record = ledger.updates.get((update.client_id, update.digest))
+            has_payload = record is not None and record.seed is None
+            data, extent = (path.read_bytes(), slice(0, None)) if has_payload else (b"", None)
             upload = Upload(
                 update.round, Ticket(job_id, update.round, update.client_id).encode(), update.digest, data
             )

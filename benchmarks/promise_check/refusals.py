@@ -12,7 +12,7 @@ from benchmarks.promise_check.events import (
     StateCollected,
     find_end_times,
 )
-from benchmarks.promise_check.job import RAW_CLIENT_IDS, get_attributes
+from benchmarks.promise_check.job import RAW_CLIENT_IDS, get_attributes, list_client_ids
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.protocol.encoding import decode_message
@@ -22,7 +22,7 @@ from fedlap.simulation.audit.budget import compute_delta, compute_squared_sensit
 from fedlap.simulation.audit.durability import find_majority_times
 from fedlap.simulation.audit.ledger import Ledger
 from fedlap.simulation.audit.masking import get_norm_share
-from fedlap.simulation.history import AssignmentReceived, PresenceChanged, UploadAnswered
+from fedlap.simulation.history import AssignmentReceived, UploadAnswered
 from fedlap.simulation.history_files import History
 
 # The planner does not count a client with less than this share of a job's budget left.
@@ -180,10 +180,10 @@ class RefusalChecker:
         """Raw clients do not count, because they skip rounds and never train one again."""
         job, history = ledger.job, self._histories[event.job_id]
         client_rounds = {
-            item.client_id: {event.version + 1}
-            for item in history.get_records(PresenceChanged)
-            if item.client_id not in RAW_CLIENT_IDS
-            and job.spec.eligibility.items() <= get_attributes(item.client_id).items()
+            client_id: {event.version + 1}
+            for client_id in list_client_ids(job.spec.clients_per_round)
+            if client_id not in RAW_CLIENT_IDS
+            and job.spec.eligibility.items() <= get_attributes(client_id).items()
         }
         for assignment in history.get_records(AssignmentReceived):
             client_rounds.get(assignment.client_id, set()).add(assignment.round)

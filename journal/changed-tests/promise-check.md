@@ -14,7 +14,4 @@ Raw clients do not count as able to pay, because they skip rounds for good. A cl
 ## Review
 
 A model reviewer that wrote none of these changes read them and their tests, and did not run the check. **It accepts all four.** A stall whose status names another cause still fails after 120 s,
-and `test_job_may_wait_for_budget_only_while_fewer_than_min_updates_clients_can_pay` shows that a false report of spent budgets is found, with and without eligibility. Two gaps were passed to the author:
-
-- Only clients with a `PresenceChanged` record count as able to pay, and an idle synthetic client has none. A scheduler that never invites such a client would pass.
-- The replay uses a `GET` whenever a payload's file is missing, and does not check that the update is synthetic or empty.
+and `test_job_may_wait_for_budget_only_while_fewer_than_min_updates_clients_can_pay` shows that a false report of spent budgets is found, with and without eligibility. Its two findings are fixed: the whole fleet counts, also clients without a record, and only a synthetic or empty update is replayed with a `GET`.

@@ -103,3 +103,4 @@ Another model reviewer, which wrote none of the product, read each product commi
 | Changed check | Verdict |
 |---|---|
 | `test_the_finished_job_states_the_gain_that_its_clients_measured` has an update that is independent of the step count | As strict. Its subject is that the stated gain matches the clients' losses, and those assertions, the rounds and the deadlines stay. No promise says that a deadline leaves all steps |
+| A phone on a fleet host now exchanges data with another site's relay | Stricter. It waits for two round trips, and the old test sent only the handshake |

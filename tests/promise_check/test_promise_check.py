@@ -22,7 +22,7 @@ from benchmarks.promise_check.events import (
     StateCollected,
     read_events,
 )
-from benchmarks.promise_check.job import JOB_ID
+from benchmarks.promise_check.job import JOB_ID, list_client_ids
 from benchmarks.promise_check.job_histories import JobHistory, get_party, split_history
 from benchmarks.promise_check.refusals import RefusalChecker
 from fedlap.protocol.privacy import DEFAULT_EPSILON
@@ -251,15 +251,13 @@ def test_only_an_open_job_with_the_same_budget_justifies_a_refusal_before_any_up
 def test_job_may_wait_for_budget_only_while_fewer_than_min_updates_clients_can_pay(
     record_directory, spending_job_id, fresh_ids, eligibility, is_justified
 ):
-    """Ten clients have spent their budgets on rounds 1 to 5, of the job or of another in its account."""
+    """All other clients have spent their budgets on rounds 1 to 5, of the job or of another in its account."""
     history = History(record_directory)
     ledger = copy_ledger(load_ledger(split_history(history)[JOB_ID]), eligibility=eligibility)
     assert (ledger.job.min_updates, ledger.job.spec.rounds) == (3, 6)
     ledgers = {job_id: dataclasses.replace(ledger, updates={}) for job_id in (JOB_ID, "origin")}
     histories = {job_id: JobHistory(history) for job_id in ledgers}
-    spent_ids = [f"synthetic-{index}" for index in range(10, 20)]
-    for client_id in (*spent_ids, *fresh_ids):
-        histories[JOB_ID].add_record(records.PresenceChanged(0.0, client_id, True, "start"))
+    spent_ids = set(list_client_ids(6)).difference(fresh_ids)
     for client_id, number in itertools.product(spent_ids, range(1, 6)):
         histories[spending_job_id].add_record(records.AssignmentReceived(1.0, client_id, number))
     checker = RefusalChecker(ledgers, histories, [BudgetExhausted(2.0, JOB_ID, 5)])
