@@ -251,7 +251,7 @@ def test_only_an_open_job_with_the_same_budget_justifies_a_refusal_before_any_up
 def test_job_may_wait_for_budget_only_while_fewer_than_min_updates_clients_can_pay(
     record_directory, spending_job_id, fresh_ids, eligibility, is_justified
 ):
-    """All other clients have spent their budgets on rounds 1 to 5, of the job or of another in its account."""
+    """The other clients spent their budgets on rounds 1 to 5, of the job or of another in its account."""
     history = History(record_directory)
     ledger = copy_ledger(load_ledger(split_history(history)[JOB_ID]), eligibility=eligibility)
     assert (ledger.job.min_updates, ledger.job.spec.rounds) == (3, 6)
