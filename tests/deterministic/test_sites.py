@@ -120,13 +120,7 @@ def slow_to_other_sites(cluster, host):
     ("fault", "coordinator_count"),
     [
         *((faults.kill, 3), (cut_from_other_sites, 3), (faults.pause, 5), (faults.hang_fsync, 5)),
-        pytest.param(
-            slow_to_other_sites,
-            3,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="an election, a seal and a probe time out in turn"
-            ),
-        ),
+        (slow_to_other_sites, 3),
     ],
 )
 def test_the_loss_of_the_leader_s_site_costs_less_than_a_round(fault, coordinator_count):
@@ -160,6 +154,27 @@ def test_a_new_leader_awaits_the_updates_that_were_lost_with_the_former_one_s_si
             resumed.set()
             await cluster.wait_for_version(3)
         assert len(cluster.checker.get_contributors(3)["contributions"]) == SETTINGS.client_count
+
+    assert run_simulation(run_schedule, settings=SETTINGS).checker.violations == []
+
+
+@pytest.mark.parametrize("fault", [faults.kill, cut_from_other_sites])
+def test_clients_return_to_their_site_after_its_loss(requests, fault):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        get_site = cluster.network.get_site
+        async with contextlib.AsyncExitStack() as stack:
+            for host in cluster.list_hosts(("coordinator", "aggregator", "key-holder")):
+                if get_site(host.name) == "a":
+                    await stack.enter_async_context(fault(cluster, host))
+            await cluster.wait_for_version(2)
+        await cluster.wait_for_version(4)
+        requests.clear()
+        await cluster.wait_for_version(5)
+        uploads = [(x, y) for x, y, path in requests if x.startswith("client") and "/uploads/" in path]
+        assert len(uploads) >= SETTINGS.client_count
+        assert [(x, y) for x, y in uploads if get_site(x) != get_site(y)] == []
 
     assert run_simulation(run_schedule, settings=SETTINGS).checker.violations == []
 

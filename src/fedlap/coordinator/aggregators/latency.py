@@ -11,13 +11,15 @@ _MAX_TIMEOUT_SECONDS = 60.0
 _PEAK_DECAY_FACTOR = 0.95
 # A new connection and its request take 4, and TCP's slow start about 12 for 50 MB.
 _ROUND_TRIPS_PER_TRANSFER = 20
+# A longer exchange shows a slow link or a new connection, and not the distance.
 _MAX_ROUND_TRIP_SECONDS = 0.5
 
 
 class ExchangeLatencies:
     def __init__(self) -> None:
         self._peak_seconds: dict[str, float] = {}
-        self._answering_ids: set[str] = set()
+        self.latest_seconds: dict[str, float] = {}
+        """By aggregator that answers, the duration of its latest exchange."""
         self._round_trip_seconds: dict[str, float] = {}
         """By other site: its shortest exchange, which no congestion or load prolongs."""
 
@@ -27,21 +29,21 @@ class ExchangeLatencies:
         return _ROUND_TRIPS_PER_TRANSFER * max(self._round_trip_seconds.values(), default=0.0)
 
     def record_round_trip(self, site: str, duration_seconds: float) -> None:
-        previous_seconds = self._round_trip_seconds.get(site, _MAX_ROUND_TRIP_SECONDS)
-        self._round_trip_seconds[site] = min(duration_seconds, previous_seconds)
+        if duration_seconds < self._round_trip_seconds.get(site, _MAX_ROUND_TRIP_SECONDS):
+            self._round_trip_seconds[site] = duration_seconds
 
     def record_reply(self, node_id: str, duration_seconds: float) -> None:
         previous_seconds = _PEAK_DECAY_FACTOR * self._peak_seconds.get(node_id, 0.0)
         self._peak_seconds[node_id] = max(duration_seconds, previous_seconds)
-        self._answering_ids.add(node_id)
+        self.latest_seconds[node_id] = duration_seconds
 
     def record_failure(self, node_id: str) -> None:
-        self._answering_ids.discard(node_id)
+        self.latest_seconds.pop(node_id, None)
 
     def compute_min_timeout(self, node_id: str = "") -> float:
         """Follow the fastest aggregator besides `node_id` that answers, else the peak of `node_id` itself."""
         peak_seconds = min(
-            (self._peak_seconds[key] for key in self._answering_ids - {node_id}),
+            (self._peak_seconds[key] for key in self.latest_seconds.keys() - {node_id}),
             default=self._peak_seconds.get(node_id, 0.0),
         )
         return min(_TIMEOUT_FACTOR * peak_seconds, _MAX_TIMEOUT_SECONDS)

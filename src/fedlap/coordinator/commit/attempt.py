@@ -23,7 +23,7 @@ from fedlap.transport.http_client import HttpClient
 ResultT = TypeVar("ResultT")
 
 # In stall timeouts. A failed or evicted aggregator ends the attempt sooner, through its `lost` event.
-_SLOW_REQUEST_TIMEOUTS = 0.5
+SLOW_REQUEST_TIMEOUTS = 0.5
 _REQUEST_TIMEOUTS = 4
 # A reducer's requests to its peers expire first, so that the error names the peer.
 _PEER_TIMEOUT_SHARE = 3 / 4
@@ -183,7 +183,9 @@ class SealAttempt:
                     "POST", url, messages[node_id], timeout_seconds=self._short_timeout_seconds
                 )
 
-        await asyncio.gather(*map(send_notice, messages))
+        await asyncio.gather(
+            *(run_until_first_exit(send_notice(key), self._aggregators[key].lost.wait()) for key in messages)
+        )
 
     async def _send_messages(
         self, path: str, messages: Mapping[str, object], reply_type: type[ResultT]
@@ -212,7 +214,7 @@ class SealAttempt:
             await self._aggregators[needed_id].lost.wait()
             raise AggregatorError(needed_id, "it was lost during the seal")
 
-        slow_seconds = _SLOW_REQUEST_TIMEOUTS * self._stall_timeout_seconds
+        slow_seconds = SLOW_REQUEST_TIMEOUTS * self._stall_timeout_seconds
         timer = asyncio.get_running_loop().call_later(slow_seconds, self._on_slow_request)
         try:
             async with silence.timeout:

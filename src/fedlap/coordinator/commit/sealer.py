@@ -18,7 +18,7 @@ from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import compute_check_digest
 from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.coordinator.aggregators.pool import AggregatorPool
-from fedlap.coordinator.commit.attempt import AggregatorError, SealAttempt
+from fedlap.coordinator.commit.attempt import SLOW_REQUEST_TIMEOUTS, AggregatorError, SealAttempt
 from fedlap.coordinator.commit.gathering import Gathering
 from fedlap.coordinator.commit.means import PlainMean, RoundMean, collect_masked_sums, unmask_sums
 from fedlap.coordinator.commit.preparer import (
@@ -93,6 +93,10 @@ class Sealer:
             self._monitor.request_probe,
             self._node.config.site,
         )
+        # After a slow exchange, the probe need not wait until a request of the seal is slow too.
+        exchange_seconds = (self._pool.latencies.latest_seconds.get(key, 0.0) for key in self._pool.live)
+        if max(exchange_seconds, default=0.0) > SLOW_REQUEST_TIMEOUTS * self._pool.timeout_seconds:
+            self._monitor.request_probe()
         try:
             await reach_step("seal.started")
             if chain.descriptor.comparison:

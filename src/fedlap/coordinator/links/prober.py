@@ -7,13 +7,15 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
-from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe, find_loaded_ids
+from fedlap.coordinator.links.verdict import LEADER_ID, Link, Probe, find_loaded_ids, is_unreachable
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.node_messages import REGISTER_PATH, Registration
 from fedlap.protocol.probe_messages import PROBE_PATH, LinkResult, ProbeReply, ProbeRequest
 from fedlap.replication.service import Leadership
 from fedlap.runtime.link_probe import measure_links
 from fedlap.runtime.node import NodeContext
+from fedlap.runtime.signals import ChangeSignal
+from fedlap.runtime.tasks import run_until_first_exit
 
 # A follower must be this much faster than the probe that the leader failed, so that leaders do not rotate.
 _MIN_FOLLOWER_SPEEDUP = 2
@@ -31,11 +33,13 @@ class Prober:
     ) -> Probe:
         """Measure all links at once. `requests` and `urls` are by aggregator."""
         results: dict[Link, LinkResult] = {}
+        changed = ChangeSignal()
         initial_bytes = {key: item.status.transferred_bytes for key, item in self._pool.connected.items()}
 
         async def probe_from_leader() -> None:
             for target_id, result in (await measure_links(self._node, own_request)).items():
                 results.setdefault((LEADER_ID, target_id), result)
+            changed.notify()
 
         async def probe_from(source_id: str) -> None:
             try:
@@ -45,8 +49,14 @@ class Prober:
                     results[LEADER_ID, source_id] = LinkResult(own_request.timeout_seconds, str(error))
             else:
                 results.update({(source_id, target_id): item for target_id, item in reply.results.items()})
+            changed.notify()
 
-        await asyncio.gather(probe_from_leader(), *map(probe_from, requests))
+        async def wait_until_unreachable(node_id: str) -> None:
+            """The reply of such an aggregator would change no verdict, and would only time out."""
+            await changed.wait_until(lambda: is_unreachable(node_id, results, len(requests)))
+
+        replies = (run_until_first_exit(probe_from(key), wait_until_unreachable(key)) for key in requests)
+        await asyncio.gather(probe_from_leader(), *replies)
         transferred_bytes = {
             node_id: item.status.transferred_bytes - initial_bytes[node_id]
             for node_id, item in self._pool.connected.items()

@@ -56,6 +56,12 @@ def is_aggregator_lost(failure_count: int, is_timeout: bool, has_other_answered:
     )
 
 
+def is_unreachable(node_id: str, results: Mapping[Link, LinkResult], aggregator_count: int) -> bool:
+    """Return whether the link of the leader to `node_id` has failed, or those of most aggregators."""
+    source_ids = [link[0] for link, item in results.items() if link[1] == node_id and item.error is not None]
+    return LEADER_ID in source_ids or 2 * len(source_ids) > aggregator_count
+
+
 class Probe:
     """The results of links that were measured at the same time."""
 
