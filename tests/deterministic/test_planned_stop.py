@@ -1,16 +1,19 @@
-"""The planned stop of an aggregator and of the leader, as after SIGTERM."""
+"""The planned stop of a server, as after SIGTERM."""
 
 import asyncio
 import collections
+import dataclasses
 
 import pytest
 
 from fedlap.aggregator import server
 from fedlap.client import events
 from fedlap.coordinator.server import Coordinator
+from fedlap.key_holder.server import KeyHolder
 from tests.deterministic import faults
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 from tests.deterministic.hosts import get_current_host
+from tests.deterministic.test_sites import SETTINGS as SITE_SETTINGS
 
 
 @pytest.fixture
@@ -22,7 +25,14 @@ def stop_requests(monkeypatch):
         requests[get_current_host()] = stop_requested
         await follow_lineage(directory, stop_requested)
 
+    def record_replica_event(replica, stop_requested):
+        requests[get_current_host()] = stop_requested
+        return stop_methods[type(replica)](replica, stop_requested)
+
     monkeypatch.setattr(server, "_follow_lineage", record_event)
+    stop_methods = {replica_type: replica_type.wait_for_stop for replica_type in (Coordinator, KeyHolder)}
+    for replica_type in stop_methods:
+        monkeypatch.setattr(replica_type, "wait_for_stop", record_replica_event)
     return requests
 
 
@@ -85,13 +95,7 @@ def test_stop_does_not_wait_for_a_commit_that_cannot_happen(stop_requests, cause
 
 
 @pytest.mark.parametrize("can_commit", [True, False])
-def test_leader_finishes_a_due_commit_before_it_stops(monkeypatch, can_commit):
-    stop_requests, wait_for_stop = {}, Coordinator.wait_for_stop
-
-    async def record_event(coordinator, stop_requested):
-        stop_requests[get_current_host()] = stop_requested
-        await wait_for_stop(coordinator, stop_requested)
-
+def test_leader_finishes_a_due_commit_before_it_stops(stop_requests, can_commit):
     async def run_schedule(cluster):
         await cluster.start()
         leader, resumed = await cluster.wait_for_step("seal.frozen", 3)
@@ -101,5 +105,39 @@ def test_leader_finishes_a_due_commit_before_it_stops(monkeypatch, can_commit):
         assert await stop_server(leader, stop_requests) < 15
         assert any("committed version 3" in line for line in cluster.log_lines) == can_commit
 
-    monkeypatch.setattr(Coordinator, "wait_for_stop", record_event)
+    assert not run_simulation(run_schedule, settings=Settings(is_masked=True)).checker.violations
+
+
+@pytest.mark.parametrize("leads", [False, True], ids=["follower", "leader"])
+@pytest.mark.parametrize("role", ["coordinator", "key-holder"])
+def test_clients_get_a_due_version_before_a_replica_halts_its_group(stop_requests, role, leads):
+    """The former leader's site is cut off, so its requests stay open and each group has two replicas."""
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        get_site, hosts = cluster.network.get_site, cluster.list_hosts("")
+        lost_site = get_site(cluster.find_leader().name)
+        lost_hosts = [x for x in hosts if get_site(x.name) == lost_site and not x.name.startswith("client")]
+        cluster.partition_hosts(lost_hosts, [host for host in hosts if host not in lost_hosts])
+        _, resumed = await cluster.wait_for_step("seal.started", 3)
+        replicas = [host for host in cluster.list_hosts(role) if host not in lost_hosts]
+        (host,) = (host for host in replicas if (host is cluster.find_leader(role)) == leads)
+        asyncio.get_running_loop().call_later(2.5, resumed.set)
+        assert await stop_server(host, stop_requests) < 8
+        await cluster.wait_for_version(3, timeout_seconds=1.0)
+
+    settings = dataclasses.replace(SITE_SETTINGS, client_count=6, clients_per_round=6, train_seconds=12.0)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
+
+
+@pytest.mark.parametrize("is_leader_running", [True, False])
+def test_key_holder_stops_at_once_if_no_commit_is_due(stop_requests, is_leader_running):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        for host in () if is_leader_running else cluster.list_hosts("coordinator"):
+            await cluster.kill_host(host)
+        assert await stop_server(cluster.list_hosts("key-holder")[0], stop_requests) < 1
+
     assert not run_simulation(run_schedule, settings=Settings(is_masked=True)).checker.violations

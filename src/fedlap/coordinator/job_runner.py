@@ -114,6 +114,11 @@ class JobRunner:
                 self.job_id, lambda job: transitions.record_summaries(job, summaries)
             )
 
+    def expects_commit(self, number: int) -> bool:
+        """Return whether round `number` is open, and no round up to it has missed min_updates."""
+        is_overdue = self.incomplete_round is not None and self.incomplete_round.is_overdue
+        return self.is_running and self.chain.latest_version < number and not is_overdue
+
     def get_demand(self) -> JobDemand:
         job, invitations = self.chain.descriptor, self.scheduler.invitations
         return JobDemand(

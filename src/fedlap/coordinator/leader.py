@@ -42,13 +42,15 @@ from fedlap.protocol.wording import format_count
 from fedlap.replication.service import Leadership
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.revocations.receiver import RevocationReceiver
+from fedlap.runtime.stop_hold import hold_stops
 from fedlap.runtime.tasks import run_until_first_exit
 
 _TIMEOUT_UPDATE_SECONDS = 0.1
 # A new leader serves the other jobs after this time, even if one is still loading.
 _MAX_LOAD_WAIT_SECONDS = 2.0
 # A planned stop waits for commits for at most this many failure timeouts.
-_STOP_TIMEOUTS = 2
+_STOP_TIMEOUTS = 3
+_STOP_POLL_SECONDS = 0.05
 _ENROLLED_COUNT_TIMEOUT_SECONDS = 0.5
 
 
@@ -101,20 +103,20 @@ class Leader:
         )
 
     async def wait_for_due_commits(self) -> None:
-        """Wait for the rounds whose uploads have ended. The next leader would start their commits again."""
-        due_versions = {
-            runner.job_id: item.number
-            for runner in self._supervisor.list_active_runners()
-            for item in runner.scheduler.open_rounds[:1]
-            if item.phase == "sealing"
-            or (item.phase != "extended" and (item.deadline or math.inf) <= get_time())
-        }
-
-        def is_committed() -> bool:
-            jobs = (job for job in self.store.state.jobs if job.phase == "running")
-            return all(job.latest_version >= due_versions.get(job.job_id, 0) for job in jobs)
-
-        await self.store.changed.wait_until(is_committed, _STOP_TIMEOUTS * self.pool.timeout_seconds)
+        """Wait until the aggregators have the versions that a replica's restart would otherwise delay."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_STOP_TIMEOUTS * self.pool.timeout_seconds):
+                # With several jobs some round is always due, so later ones are not awaited.
+                end_time = get_time() + self.pool.timeout_seconds
+                due_rounds = [
+                    (runner, item.number)
+                    for runner in self._supervisor.list_active_runners()
+                    for item in runner.scheduler.open_rounds
+                    if item.phase != "collecting" or (item.deadline or math.inf) <= end_time
+                ]
+                while any(runner.expects_commit(number) for runner, number in due_rounds):
+                    await asyncio.sleep(_STOP_POLL_SECONDS)
+                await self._channels.wait_for_acknowledgements()
 
     def needs_operator(self, job: JobRecord) -> bool:
         """Return whether the job spends no budget unless someone acts."""
@@ -228,6 +230,12 @@ class Leader:
             self._update_timeouts()
             await self._channels.start_announcements()
             on_ready(self)
+            replicas = [(self._node.http, peer.url) for peer in self._node.config.other_coordinators]
+            replicas += [(self.key_holders.get_http_client(), url) for url in self.key_holders.urls.values()]
+            holds = (hold_stops(http, url, self.wait_for_due_commits) for http, url in replicas)
+            await run_until_first_exit(follow_timeouts(), *holds)
+
+        async def follow_timeouts() -> None:
             while True:
                 await asyncio.sleep(_TIMEOUT_UPDATE_SECONDS)
                 self._update_timeouts()

@@ -36,6 +36,7 @@ from fedlap.runtime.link_probe import create_probe_route
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
+from fedlap.runtime.stop_hold import StopHolds
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.access import HEALTH_ONLY_KEY
@@ -76,6 +77,7 @@ class Coordinator:
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
         self._space = DiskSpace(node, self._blobs)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
+        self._stop_holds = StopHolds()
         self._revocations = RevocationReceiver(
             node, is_recovering=lambda: self._replication.get_status().role == "recovering"
         )
@@ -88,6 +90,7 @@ class Coordinator:
             *self._revocations.routes,
             *self._space.routes,
             create_probe_route(self._node),
+            self._stop_holds.route,
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
             *OperatorApi(self._node, self._blobs, self._space, self._terms.require_leader).routes,
@@ -109,12 +112,15 @@ class Coordinator:
                 copy_key_holder_revocations(self._node),
                 keep_reserve(self._node.config.data_directory),
                 self._key_holders.run(),
+                self._stop_holds.run(),
             )
 
     async def wait_for_stop(self, stop_requested: asyncio.Event) -> None:
         await stop_requested.wait()
         if (leader := self._terms.leader) is not None:
             await run_until_first_exit(leader.wait_for_due_commits(), self._terms.changed.wait_for_change())
+        else:
+            await self._stop_holds.wait_for_release()
 
     async def _lead(self, leadership: Leadership) -> None:
         synchronise_clock()

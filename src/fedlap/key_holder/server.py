@@ -37,6 +37,7 @@ from fedlap.runtime.link_probe import create_sample_route
 from fedlap.runtime.node import NodeContext, open_node
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
+from fedlap.runtime.stop_hold import StopHolds
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.roles import USER_ROLES, Role
 from fedlap.security.signed_revocations import verify_chunk
@@ -67,11 +68,15 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
 }
 
 
-async def run_key_holder(directory: Path) -> None:
+async def run_key_holder(directory: Path, stop_requested: asyncio.Event | None = None) -> None:
+    """Run until cancelled, or after `stop_requested` until the rounds that were due are committed."""
     async with open_node(directory) as node:
         await asyncio.to_thread(compile_kernels)
         with ThreadPoolExecutor(node.config.thread_count, "masks") as executor:
-            await KeyHolder(node, executor).run()
+            key_holder = KeyHolder(node, executor)
+            await run_until_first_exit(
+                key_holder.run(), key_holder.wait_for_stop(stop_requested or asyncio.Event())
+            )
 
 
 class KeyHolder:
@@ -93,6 +98,7 @@ class KeyHolder:
         self._executor = executor
         self._terms: Terms[KeyHolderLeader] = Terms(self._replication, node.config)
         self._state = KeyHolderState()
+        self._stop_holds = StopHolds()
         self._verdicts = Counter(
             "fedlap_key_holder_verdicts", "Range checks by verdict.", ["verdict"], registry=node.metrics
         )
@@ -118,6 +124,7 @@ class KeyHolder:
                 has_health_fallback=True,
             ),
             create_sample_route(),
+            self._stop_holds.route,
         ]
         async with serve_routes(
             self._node, routes, lambda: self._replication.get_status().role != "recovering"
@@ -126,7 +133,12 @@ class KeyHolder:
                 self._terms.run(self._lead),
                 self._follow_records(),
                 self._receiver.run_replica(lambda: self._replication.is_loaded, self._load_revocations),
+                self._stop_holds.run(),
             )
+
+    async def wait_for_stop(self, stop_requested: asyncio.Event) -> None:
+        await stop_requested.wait()
+        await self._stop_holds.wait_for_release()
 
     async def _lead(self, leadership: Leadership) -> None:
         identity_key = load_signing_key(self._node.credentials.identity_private_key)

@@ -46,7 +46,7 @@ def run_node(directory: Path) -> None:
     elif role == "key_holder":
         from fedlap.key_holder.server import run_key_holder
 
-        run_until_signalled(run_key_holder(directory))
+        run_until_signalled(_run_with_stop_request(run_key_holder, directory))
     else:
         from fedlap.aggregator.server import run_aggregator
 

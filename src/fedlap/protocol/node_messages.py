@@ -15,6 +15,7 @@ from fedlap.protocol.log import LogReference
 # Served by every coordinator.
 REGISTER_PATH = "/node/v1/aggregators"  # POST AggregatorAddress, once a second; GET -> Registrations
 NODE_BLOB_PATH = "/node/v1/blobs/{digest}"  # GET, with Range
+STOP_HOLD_PATH = "/node/v1/stop-hold"  # Also served by key holders: POST -> see runtime/stop_hold.py
 
 ENDED_JOB_PATH = "/node/v1/ended-jobs/{job_id}"  # Served by the leader: GET -> JobView, or 404 once expired
 ADDRESS_NOTICE_PATH = "/node/v1/address-notice"  # POST AddressNotice -> empty

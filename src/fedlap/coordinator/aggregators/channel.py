@@ -102,6 +102,12 @@ class AggregatorChannels:
         self._is_announcing = True
         self._pool.changed.notify()
 
+    async def wait_for_acknowledgements(self) -> None:
+        """Wait until every live aggregator has the current announcement, or a later one."""
+        number = self._announcer.update_number()
+        while any(self._sessions[node_id].announcement_number < number for node_id in self._pool.live):
+            await asyncio.sleep(_DECISION_INTERVAL_SECONDS)
+
     async def _record_aggregators(self) -> None:
         """Keep the aggregators in the replicated state, so that every later leader misses a dead one."""
         registry, store = self._pool.registry, self._store
