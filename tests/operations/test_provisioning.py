@@ -36,6 +36,7 @@ from fedlap.operations.enrolment.enrolment_registry import (
     record_enrolments,
     record_revocation,
 )
+from fedlap.operations.enrolment.issuers import create_issuer
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
 from fedlap.runtime import config as runtime_config
@@ -607,3 +608,18 @@ def test_rotation_of_the_certificate_names_the_download_cache_before_the_old_key
     provision_cluster(tmp_path)
     messages = [changes.rotate_key(tmp_path, "certificate", step) for step in ("add", "activate")]
     assert "download cache's certificate" in messages[-1]
+
+
+@pytest.mark.parametrize("party", [".", "key-holders"])
+def test_certificate_rotation_asks_for_a_new_bootstrap_file_only_with_an_issuer(tmp_path, party):
+    def list_bootstrap_steps():
+        return [
+            step
+            for step in ("add", "activate", "retire")
+            if "issuer bootstrap" in changes.rotate_key(tmp_path / party, "certificate", step)
+        ]
+
+    changes.create_cluster(tmp_path, "1", "1")
+    assert list_bootstrap_steps() == []
+    create_issuer(tmp_path)
+    assert list_bootstrap_steps() == ["add", "retire"]

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from fedlap.issuer.config import is_issuer_directory
 from fedlap.operations.cluster.addresses import (
     DEFAULT_BASE_PORT,
     choose_listen_host,
@@ -22,6 +23,7 @@ from fedlap.operations.cluster.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
     create_cluster_directory,
+    get_issuer_owner,
     get_node_directory,
     has_topology,
     is_inside_cluster,
@@ -37,7 +39,8 @@ from fedlap.operations.custody.key_holders import PolicyOptions, plan_key_holder
 from fedlap.operations.enrolment.enrolment_registry import record_revocation
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, PeerConfig, load_node_config, update_node_settings
-from fedlap.security.authority import KeyKind, RotationStep
+from fedlap.security.authority import Authority, KeyKind, RotationStep
+from fedlap.security.generations import ISSUER_NAME
 from fedlap.security.pem_files import read_public_key
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key
@@ -267,6 +270,18 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     topology = load_topology(directory)
     authority = load_authority(directory).rotate_key(kind, step)
     write_cluster(directory, topology, authority)
+    instructions = _describe_next_step(directory, topology, authority, kind, step)
+    if not is_issuer_directory(get_node_directory(get_issuer_owner(directory), ISSUER_NAME)):
+        return instructions
+    issuer_step = "Deploy the issuer too."
+    if kind == "certificate" and step != "activate":
+        issuer_step += " Give every device a new file from `fedlap issuer bootstrap`, and restart its client."
+    return f"{issuer_step} {instructions}"
+
+
+def _describe_next_step(
+    directory: Path, topology: Topology, authority: Authority, kind: KeyKind, step: RotationStep
+) -> str:
     next_step = authority.rings[kind].next_step
     warning = ""
     if (kind, step) == ("certificate", "retire"):
