@@ -7,7 +7,9 @@ The plan was one run of each long scenario, on one commit. `shared_fleet` ran on
 | Scenario | Question | Why one machine cannot answer it | Machines |
 |---|---|---|---|
 | `million_real_scale`, all 20 rounds | Do 36 server cores in three sites carry 10,500 real-size updates a round, also with one site gone? | Its servers alone have more than 32 cores, and [eight rounds](million-real-scale.md) showed five faults that no smaller run had | 36 server cores, 96 for the phones, a collector |
-| A short run with three sites | Does a power loss of all servers at once lose or change a version? | Killing a process keeps the page cache, so one machine does not test `fsync` | Some of the same machines, afterwards |
+| `main_job`, all 300 rounds | Does the brief's own fleet meet 1.05? | On one idle 32-core machine, 30 rounds used 20 cores on average, yet counted 0.90 to 0.91 of the work. A quarter of the fleet on 14 cores counted 0.96 from round 5 on. So either the machine limits the bursts, or the servers do | 28 server cores, 40 for the phones, a collector |
+| `aggregator_slice` | Are dense uploads of 50 MB still hidden, on aggregators of two cores? | The question is what two cores carry with a real network device and a disk of their own | Some of the real size's machines, afterwards |
+| The promise check | Does a power loss of all servers at once lose or change a version? | Killing a process keeps the page cache, so one machine does not test `fsync` | Some of the same machines, afterwards |
 
 The machines have 22 GB of usable disk and a limit of 20,000 open files each. Six aggregators need 45 GB each, so the 24 aggregator cores are twelve machines of two cores,
 as the manual's sizing rule says. That is the only change to the scenario.
