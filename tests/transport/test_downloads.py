@@ -127,6 +127,29 @@ async def test_failure_case_02_operator_download_resumes_on_the_new_leader(serve
     assert len(offsets) == 2 and offsets[1] >= 2**20
 
 
+async def test_node_download_resumes_after_a_stall(servers, source, target):
+    digest, offsets = source.write_blob(CONTENT), []
+
+    async def stall_once(request):
+        offsets.append(request.http_range.start or 0)
+        if len(offsets) > 1:
+            return await send_file(request, source.get_path(digest), digest)
+        response = web.StreamResponse(headers={"Content-Length": str(len(CONTENT))})
+        await response.prepare(request)
+        await response.write(CONTENT[:1000])
+        await is_finished.wait()
+        return response
+
+    is_finished = asyncio.Event()
+    node = await servers.start_node([web.get("/node/blobs/{digest}", stall_once)])
+    url = f"{node.config.url}/node/blobs/{digest}"
+    try:
+        await node.http.download_blob(url, digest, target, timeout=aiohttp.ClientTimeout(sock_read=2.0))
+    finally:
+        is_finished.set()
+    assert target.read_blob(digest) == CONTENT and offsets == [0, 1000]
+
+
 async def test_operator_client_finds_the_leader_behind_a_stale_redirect(servers):
     profile = create_access_profile(servers.directory, "operator", "operator")
 

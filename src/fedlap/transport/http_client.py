@@ -25,6 +25,7 @@ _KEEPALIVE_SECONDS = 60.0
 NODE_KEEPALIVE_SECONDS = 230.0
 """A commit then finds the previous one's connections. Some firewalls drop an idle one after 240 s."""
 _STREAM_TIMEOUT = aiohttp.ClientTimeout(connect=60.0, sock_connect=10.0, sock_read=60.0)
+_MAX_TIMEOUT_FACTOR = 8
 _MAX_ERROR_SIZE_BYTES = 64 * 2**10
 _MAX_REPLY_SIZE_BYTES = 64 * 2**20
 JSON_HEADERS = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
@@ -256,11 +257,31 @@ class HttpClient:
             body = await read_limited(response.content, _MAX_REPLY_SIZE_BYTES)
         return None if reply_type is None else decode_message(body, reply_type)
 
-    async def download_blob(self, url: str, digest: str, store: BlobStore, **options: Any) -> None:
+    async def download_blob(
+        self, url: str, digest: str, store: BlobStore, timeout: aiohttp.ClientTimeout = _STREAM_TIMEOUT
+    ) -> None:
         """Stream `url` into `store`. Raise IntegrityError unless the bytes match `digest`."""
         with store.open_writer() as writer:
-            await self.append_download(url, writer, **options)
+            await self.complete_download(url, writer, timeout)
             await asyncio.to_thread(writer.finish, digest)
+
+    async def complete_download(self, url: str, writer: BlobWriter, timeout: aiohttp.ClientTimeout) -> None:
+        """Resume after every stall or reset, until an attempt makes no progress.
+
+        A stall doubles the timeouts, because a congested link needs longer for one TLS record.
+        """
+        factor, limits = 1, (timeout.connect, timeout.sock_connect, timeout.sock_read)
+        while True:
+            start_offset = writer.size_bytes
+            connect, sock_connect, sock_read = (seconds and factor * seconds for seconds in limits)
+            timeout = aiohttp.ClientTimeout(connect=connect, sock_connect=sock_connect, sock_read=sock_read)
+            try:
+                return await self.append_download(url, writer, timeout=timeout)
+            except UnavailableError as error:
+                if writer.size_bytes == start_offset:
+                    raise
+                if isinstance(error.__cause__, TimeoutError):
+                    factor = min(2 * factor, _MAX_TIMEOUT_FACTOR)
 
     async def append_download(self, url: str, writer: BlobWriter, **options: Any) -> None:
         """Append the bytes of `url` that `writer` does not hold yet."""
