@@ -595,6 +595,8 @@ components:
             to the other aggregators'' weights.'}
         site: {type: string, maxLength: 64, pattern: '^([a-z0-9][a-z0-9._-]*)?(?!\n)$', default: '', description: A
             client prefers the aggregators of the site that is nearest to it.}
+        site_share: {type: number, minimum: 0, maximum: 1, default: 1.0, description: The share of its site's clients
+            that should do so. It is below 1 while the site lacks an aggregator.}
       required: [node_id, url, incarnation]
     CdnAccess:
       description: A client's expiring right to download from the CDN.

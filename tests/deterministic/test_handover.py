@@ -55,3 +55,23 @@ def test_handovers_back_off_if_leading_slows_the_links_to_a_majority_of_key_hold
         assert 0 < count_log_lines(cluster, "no majority of the key holders") < 25
 
     check_schedule(run_schedule, MASKED_ROUNDS)
+
+
+def test_new_leader_awaits_a_busy_aggregator_although_resends_would_not_fit():
+    async def run_schedule(cluster):
+        await cluster.start()
+        for client in cluster.list_hosts("client"):
+            client.uplink.set_rate(settings.parameter_count / 4)
+        await cluster.wait_for_step("seal.started", 3)
+        coordinators, aggregator = cluster.list_hosts("coordinator"), cluster.list_hosts("aggregator")[0]
+        for host in coordinators:
+            await cluster.kill_host(host)
+        await asyncio.sleep(settings.train_seconds)
+        for host in coordinators:
+            host.start_process()
+        add_paths(cluster, aggregator, coordinators, Link(), 4000)
+        await cluster.wait_for_version(3)
+        assert len(cluster.checker.get_contributors(3)["contributions"]) == settings.client_count
+
+    settings = Settings(is_masked=True, client_count=12, clients_per_round=12, train_seconds=12.0)
+    check_schedule(run_schedule, settings)

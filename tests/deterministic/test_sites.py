@@ -9,6 +9,7 @@ from collections import Counter
 import pytest
 
 from fedlap.aggregator.seal.tree import choose_children
+from fedlap.client.state.servers import ServerDirectory
 from fedlap.coordinator.links.verdict import LEADER_ID, divide_remote_sample
 from fedlap.protocol.seal_messages import PARTIAL_SUM_PATH, REDUCE_PATH
 from fedlap.transport.http_client import HttpClient
@@ -177,6 +178,31 @@ def test_clients_return_to_their_site_after_its_loss(requests, fault):
         assert [(x, y) for x, y in uploads if get_site(x) != get_site(y)] == []
 
     assert run_simulation(run_schedule, settings=SETTINGS).checker.violations == []
+
+
+def test_the_clients_of_a_lost_aggregator_spread_over_all_sites(monkeypatch):
+    """Otherwise the other aggregator of its site gets a third of all clients."""
+    replies, apply_reply = [], ServerDirectory.apply_reply
+
+    def record_reply(servers, reply):
+        replies.append(reply)
+        apply_reply(servers, reply)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        await cluster.kill_host(cluster.network.hosts["aggregator-1"])
+        await asyncio.sleep(5)
+
+    monkeypatch.setattr(ServerDirectory, "apply_reply", record_reply)
+    assert run_simulation(run_schedule, settings=SETTINGS).checker.violations == []
+    reply, counts = replies[-1], Counter()
+    for index in range(3000):
+        servers = ServerDirectory(f"client-{index}")
+        servers.apply_reply(reply)
+        servers.record_nearest_site("abc"[index % 3])
+        counts[servers.choose_aggregator(0.0).node_id] += 1
+    assert list(counts.values()) == pytest.approx([600] * 5, rel=0.1)
 
 
 def test_every_holder_is_added_exactly_once_and_unlabelled_ones_directly():

@@ -266,7 +266,9 @@ class JobRunner:
                 return await self._store.update_job(
                     self.job_id, lambda job: transitions.control_job(job, "pause", reason)
                 )
-            match scheduler.decide_action(get_time()):
+            # Without an aggregator's updates, a round would be extended, or sealed with too few.
+            is_incomplete = self._pool.awaits_first_answers and self.job.sealed_round is None
+            match "wait" if is_incomplete else scheduler.decide_action(get_time()):
                 case "seal" if await self._commit_round(scheduler.open_rounds[0]):
                     continue
                 case "announce":

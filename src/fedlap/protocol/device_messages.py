@@ -169,6 +169,8 @@ class AggregatorAddress(Message, frozen=True):
     """Its share of the clients, relative to the other aggregators' weights."""
     site: SiteName = ""
     """A client prefers the aggregators of the site that is nearest to it."""
+    site_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
+    """The share of its site's clients that should do so. It is below 1 while the site lacks an aggregator."""
 
 
 class JobAnnouncement(Message, frozen=True):

@@ -1,6 +1,7 @@
 """The aggregators and caches that the leader last named, and the choice among them. No I/O."""
 
 import logging
+import math
 from collections.abc import Collection, Sequence
 
 from fedlap.client.state.operations import FindNearestSite
@@ -36,8 +37,9 @@ class ServerDirectory:
         self.stall_timeout_seconds = CheckInReply(is_invited=False).stall_timeout_seconds
         self._measured_sites: set[str] = set()
         self.measurement: FindNearestSite | None = None
+        self._nearest_site = ""
         self.site = ""
-        """The nearest one at the last measurement."""
+        """The nearest one at the last measurement, unless it has no capacity for this client."""
         self.aggregator_list_version = 0
         """Number of aggregator lists received. Only a list from after an answer can contradict it."""
 
@@ -71,7 +73,7 @@ class ServerDirectory:
         self._measured_sites, self.measurement = set(), None
 
     def record_nearest_site(self, site: str) -> None:
-        self.site, self.measurement = site, None
+        self._nearest_site, self.measurement = site, None
         self._rank_aggregators()
 
     def choose_aggregator(self, now: float) -> AggregatorAddress | None:
@@ -121,6 +123,11 @@ class ServerDirectory:
         def compute_key(item: AggregatorAddress) -> tuple[bool, bool, float]:
             return item.is_draining, item.site != self.site, self._compute_rank(item.node_id) / item.weight
 
+        share = min(
+            (item.site_share for item in self._announced if item.site == self._nearest_site), default=1
+        )
+        # exp(-rank) is uniform in (0, 1].
+        self.site = self._nearest_site if math.exp(-self._compute_rank("")) <= share else ""
         self._aggregators = {item.url: item for item in sorted(self._announced, key=compute_key)}
 
     def _choose_url(self, urls: Sequence[str], now: float) -> str | None:

@@ -130,12 +130,32 @@ class AggregatorPool:
             if any(job.storage_problem and not job.can_merge_updates for job in item.status.jobs.values())
         }
 
-    def list_addresses(self) -> tuple[AggregatorAddress, ...]:
-        draining_ids = self.draining_ids
-        return tuple(
-            replace(aggregator.address, is_draining=node_id in draining_ids)
-            for node_id, aggregator in sorted(self.live.items())
+    @property
+    def awaits_first_answers(self) -> bool:
+        """Whether a running aggregator is still due to tell this new leader which updates it holds."""
+        start_time = time.monotonic() - self.timeout_seconds
+        return any(
+            self._loss_times[key] > start_time and self.registry.may_be_running(key)
+            for key in self._unheard_ids
         )
+
+    def list_addresses(self) -> tuple[AggregatorAddress, ...]:
+        draining_ids, shares = self.draining_ids, self._compute_site_shares()
+        return tuple(
+            replace(
+                item.address, is_draining=key in draining_ids, site_share=shares.get(item.address.site, 1.0)
+            )
+            for key, item in sorted(self.live.items())
+        )
+
+    def _compute_site_shares(self) -> dict[str, float]:
+        """Return, by site, the share of its aggregators that take uploads. Drained ones do not count."""
+        state = self._store.state
+        known_ids = state.aggregator_urls.keys() - state.draining_node_ids
+        addresses = (self.registry.get_address(node_id, math.inf) for node_id in known_ids)
+        known_counts = Counter(item.site for item in addresses if item and item.site)
+        counts = Counter(item.address.site for item in self._list_accepting().values())
+        return {site: min(counts[site] / count, 1.0) for site, count in known_counts.items()}
 
     def list_incarnations(self, job_id: str) -> dict[str, str]:
         return {node_id: item.status.get_incarnation(job_id) for node_id, item in self.live.items()}

@@ -21,6 +21,7 @@ class AggregatorRegistry:
     def __init__(self, is_revoked: Callable[[Identity], bool]) -> None:
         self._is_revoked = is_revoked
         self._entries: dict[str, tuple[Registration, float]] = {}
+        self._started_at = time.monotonic()
         self.changed = ChangeSignal()
 
     def register_aggregator(self, registration: Registration) -> None:
@@ -41,6 +42,11 @@ class AggregatorRegistry:
         registration, registered_at = self._entries.get(node_id, (None, 0.0))
         is_valid = time.monotonic() < registered_at + max_age_seconds and not self.is_revoked(node_id)
         return registration.address if registration and is_valid else None
+
+    def may_be_running(self, node_id: str) -> bool:
+        """Return whether the aggregator has registered recently, or has had no time to."""
+        is_new = time.monotonic() < self._started_at + _RECENT_SECONDS
+        return is_new or self.get_address(node_id, _RECENT_SECONDS) is not None
 
     def list_registrations(self) -> list[Registration]:
         return [self._entries[address.node_id][0] for address in self.list_addresses()]
