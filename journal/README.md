@@ -162,6 +162,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [A model tester runs sites, the small client, the CDN and rehearsals](site-and-client-tests.md) |
 |  | [A model tester ships three monthly models](fleet-tester.md) |
 |  | [A model tester follows the manual as a newcomer](newcomer-tester.md) |
+|  | [A model tester upgrades old clusters and uses the operator's tools](operator-tester.md) |
 |  | [Why each limit of the guarantees has no fix](limits-without-a-fix.md) |
 |  | [The promises that 0.4.0 states more weakly](changed-promises.md) |
 |  | [What the fixes of 0.4.0 cost together](cost-of-fixes.md) |
