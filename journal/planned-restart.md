@@ -81,7 +81,21 @@ Followers that sum ahead would remove the delay, at three times the key holders'
 
 With one site down, each restart of a replica halts its group for about 4 s. In `shared_fleet.toml` the rolling restart stopped the leader during a commit, and its successor 2 s after the election,
 before it had finished that commit. The round took 21.9 s instead of 11 s, which is the whole limit on a fault's delay.
-After SIGTERM the leader now waits, for at most two failure timeouts, for the rounds that were sealing or past their deadline. It does not wait for later ones, because with several jobs one is always due.
+After SIGTERM the leader now waits, for at most three failure timeouts, until the aggregators have the versions that were due within one. It does not wait for later ones, because with several jobs one is always due.
 Waiting for the moment just after a commit would hide the whole restart of a single job, but would take up to a period. Not built.
 
 The simulator had also compared only the number of the cluster's problems with that before the restart. It once stopped an aggregator that the new leader had not reached yet, which dropped 78 uploads. It now compares the nodes that have a problem.
+
+## The stop of a follower or a key holder
+
+With a site down, these halt their group too, and they stopped at once. In 300 rounds of `shared_fleet.toml`, a key holder's restart added 3 s to a commit that was already late, and the other one stopped a second after that commit.
+Only the coordinators' leader knows which commits are due, and a key holder has neither its address nor a token for it.
+
+| Option | Verdict |
+|---|---|
+| **The leader keeps a request open at every replica.** The reply announces the stop, and closing the connection permits it | One mechanism for both roles. Without a leader no request is open, so a whole cluster stops at once |
+| A flag in the key holder's status, and a request that permits the stop | No idle connection, but status is polled every 5 s, and a key holder would wait that long for coordinators that have already stopped. Not built |
+| A key holder waits for its next release | It knows neither the period nor whether the job is paused. Not built |
+| A problem in `cluster status` while a commit is overdue | It protects only operators who follow the manual. Not built |
+
+A leader that was cut off never closes its request, so a replica waits only for the latest one, and for at most 60 s.

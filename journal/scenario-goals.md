@@ -40,6 +40,25 @@ With default uploads every resend should fit. With 4-bit uploads, a site that is
 `min_updates` and extended the round. An extended round waits for `clients_per_round` updates, whatever the limit above. A new leader now gives the others half a stall timeout.
 By that run's times the delay becomes about 0.75 periods. Only a unit test has confirmed the change.
 
+That left the opposite case. In one of three runs of `main_job`, a new leader sealed 1,012 of about 2,200 updates, just above `min_updates`. No logs were kept, but the deterministic simulation does the same:
+if resends would not fit, nothing waited for an aggregator that had not answered yet. A new leader now decides nothing while such an aggregator still registers, for up to one stall timeout. A dead one does not register, so it costs no time.
+
+## The first rounds' training time
+
+Some first rounds were planned 10 to 13% too short. I had blamed the first plan, which follows the fastest third of the members. It is indeed 14% short, but the next reports correct it within a step.
+The lasting errors came from mixing two scales: a block's cost is relative to the clients' offsets, and raw times are not. Each row is a test with a true median of 160 s, which now gets within 1%.
+
+| Cause | Estimate before | Change |
+|---|---|---|
+| If newcomers completed the quorum of a new block, all raw times became its cost. Those were the newcomers' and the fastest members' | 130 s | Members keep their offsets, and a newcomer has the median one |
+| The same, if the fastest third had set the scale | 188 s | The same |
+| A new leader inherited costs on that scale, without the offsets | 126 s | It inherits the median member's times |
+| A new leader saw only the fast members in the newer round | Over 1% off; 143 s for 167 s at the real size | A member's finished round gives its offset |
+| Every nth member of a large cohort was the sample | 135 s in the worst order, and about 2% of noise | The sample is stratified by offset |
+
+In the fleet model at a tenth of the real size, the plans of eight rounds had ranged from 148 to 169 s. They now range from 158 to 168 s, of which 8 s are a paired evaluation. Its ratio did not improve: 1.080 in one run, against 1.063 and 1.066.
+A client's [overestimate of its steps](packed-steps.md) is unrelated, since emulated clients measure none.
+
 ## Rejected
 
 | Option | Result in the model |
@@ -48,6 +67,7 @@ By that run's times the delay becomes about 0.75 periods. Only a unit test has c
 | Keep a slow member for a round in which it loses up to 10% of its steps | No change: a cohort needs all retained clients |
 | Replace only as many members as the missing updates need | Tasks shorter than a round never reached `min_updates`, and one replacement already exceeds the selection factor |
 | Plan slow clients with their preferred upload | `realistic` 1.083 with counted work 0.953, against 1.061 and 0.937 |
+| Plan each client with the upload that it reserves, as the forecast does | Counted work rose by 0.01 in `hard_fleet`, `realistic` and `main_job`, and their ratios by 0.024, 0.009 and 0.024 |
 | The square of the step share for the tenure | `hard_fleet` 1.115, with `slow_compute_share` 0.15 |
 | A step share that includes the client's own link | The same ratio, with `slow_link_share` 0.195 instead of 0.21 |
 

@@ -64,3 +64,29 @@ several sites they now refuse after one stall timeout without a leader. That cha
 - A connection is cold after either end restarts, which adds about 0.7 s per transfer at 100 ms.
 - The key holders' leader may be at another site than the coordinators', which costs a commit two to four round trips.
 - Weights balance aggregators only within a site. A site with too many phones sheds them only through failures and slow transfers.
+
+## A site with very slow links
+
+The deterministic simulation limits the links of the leader's site to 1.5 kB/s at a seal, with rounds of 16 s and a stall timeout of 4 s. The next version took 43 s, and two rounds counted 8 of 12 updates.
+Each row adds one change, on the same seed:
+
+| Cause | Change | Seconds between the versions |
+|---|---|---|
+| The new leader took the slow exchanges for distance, which raised every timeout to 10 s | An exchange of over 0.5 s is no measure of distance | 34.6, with all updates |
+| The probe began only after a slow seal request, and awaited replies over the failed links | A slow exchange starts it with the seal. It ends when the leader's link to such an aggregator has failed | 34.9; other seeds gained 2.7 |
+| The failed seal's unfreeze waited for an evicted aggregator | It ends with the eviction | 32.3 |
+| The leader's small sample could pass by chance | The failed links of most aggregators suffice too | 30.2 |
+
+Five other seeds took 29.5 to 31.8 s. The election, the slow aggregators' first answers and one probe still follow each other, and together cost just under a period.
+A shorter timeout for the first exchange would save 4 s, but a busy aggregator needs that time at a takeover. It was not built.
+
+## A site that lacks an aggregator
+
+In 300 rounds of `shared_fleet.toml`, the rolling restart with one site down delayed a round by 1.7 periods, of which 10.8 s were its reduce. While one of the four aggregators restarted, its neighbour got half of all uploads
+instead of a third, because clients stayed at their site. Its uploads took two to three times as long, and it missed an exchange.
+
+The leader now announces the share of each site's aggregators that take uploads, and the remaining share of its clients ignore sites. With equal sites, that loads all aggregators equally.
+Removing the labels meanwhile would need no new field, but every client would measure the sites again after each restart. The run was not repeated at that size. Three event loops with the load of four, at up to 89% each, remain overloaded.
+
+**A wrong guess.** A returned site got no uploads at the real size, and I suspected that clients keep their first choice. They measure again whenever the set of sites changes, and in `shared_fleet.toml` the returned site had its third a round later.
+The cause was in the emulation on separate hosts.
