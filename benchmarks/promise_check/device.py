@@ -4,6 +4,7 @@ import hashlib
 import math
 import random
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -31,8 +32,8 @@ from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from fedlap.training.backend_choice import BackendOptions
 from fedlap.transport.config import load_access_profile
 
-# A late upload is 1 to 2 s late, which is many rounds.
-_BEHAVIOUR = Behaviour(train_seconds=1.0, delayed_fraction=0.16, reconnect_fraction=0.05)
+# A late upload is 3 to 6 s late, so that it is stale also on a busy machine.
+_BEHAVIOUR = Behaviour(train_seconds=3.0, delayed_fraction=0.16, reconnect_fraction=0.05)
 _UNEVEN_BEHAVIOUR = Behaviour(
     train_seconds=0.2, median_example_count=3, reconnect_fraction=0.05, dropout_fraction=0.03
 )
@@ -43,16 +44,25 @@ class _DigestingTrainer:
     """Hashes the tensors that training uses, independently of the client's own checks."""
 
     def load_model(self, job, asset_directory, read_block):
-        self._block_count, self.start_digests = len(job.layout.blocks), {}
+        self._block_count, self._cancel_event, self._starts = len(job.layout.blocks), threading.Event(), {}
         return super().load_model(job, asset_directory, read_block)
 
     def set_round_number(self, round_number):
         self._started_round = round_number
         super().set_round_number(round_number)
 
+    def set_cancel_event(self, event):
+        self._cancel_event = event
+        super().set_cancel_event(event)
+
     def start_round(self, block, seed):
-        self.start_digests[self._started_round] = self._compute_digests()
+        self._starts[self._started_round] = self._compute_digests(), self._cancel_event
         super().start_round(block, seed)
+
+    def pop_start_digests(self, round_number):
+        """Return None unless the current attempt has started. An earlier one may have started late."""
+        digests, cancel_event = self._starts.pop(round_number, (None, None))
+        return digests if digests and not cancel_event.is_set() else None
 
     def evaluate_held_out(self):
         return compute_device_loss(self._compute_digests())
@@ -92,6 +102,9 @@ class _RandomTrainer:
     def set_round_number(self, round_number):
         pass
 
+    def set_cancel_event(self, event):
+        pass
+
     def select_periods(self, periods):
         pass
 
@@ -121,7 +134,7 @@ def run_device(profile_path: Path, directory: Path, record_directory: Path) -> N
     def write_record(record) -> None:
         if isinstance(record, RoundTrained):
             # A private round ends on schedule, even if the trainer has not started it.
-            if start_digests := trainer.start_digests.pop(record.round, None):
+            if start_digests := trainer.pop_start_digests(record.round):
                 digests = (
                     d for block, d in enumerate(start_digests) if block not in record.provisional_blocks
                 )
