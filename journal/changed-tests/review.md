@@ -104,3 +104,5 @@ Another model reviewer, which wrote none of the product, read each product commi
 |---|---|
 | `test_the_finished_job_states_the_gain_that_its_clients_measured` has an update that is independent of the step count | As strict. Its subject is that the stated gain matches the clients' losses, and those assertions, the rounds and the deadlines stay. No promise says that a deadline leaves all steps |
 | A phone on a fleet host now exchanges data with another site's relay | Stricter. It waits for two round trips, and the old test sent only the handshake |
+| `test_budget_is_left_for_the_last_round`, and the leader's site with very slow links | Stricter: both lost their expected failure, with the same cases and limits. The jobs that still run out of budget have a new one |
+| `test_leader_finishes_a_due_commit_before_it_stops` | As strict. Only its patch moved into a fixture, and it keeps its limit of 15 s although a stop may now wait longer |
