@@ -358,6 +358,25 @@ One run had reported two updates of a round 1 that were answered `counted` and n
 
 That is an inference from the code and the counts, because the records are lost.
 
+## Runs before the release
+
+Each ran on two to four cores of a shared machine, with `--planned-stops` and a restore. All nodes were real processes on loopback.
+
+| Commit; seed | Coordinators; clients a round; other settings | Jobs; evaluations | Versions | Counted updates: all; of devices; of raw clients | Lost sites | Resyncs | Findings |
+|---|---|---|---|---|---|---|---|
+| Before 37e77ff6; 101 | 3; 8; budget periods | 10; 2 | 66 | 535; 71; 26 | 3 | 0 | 0 |
+| 37e77ff6; 102 | 5; 10; GGUF and the engine | 24; 4 | 215 | 2,044; 221; 80 | 4 | 1 | 2, the checker's own |
+| After 5bdb1cf2; 102 | The same | 24; 4 | 241 | 2,294; 213; 92 | 4 | 6 | 0 |
+| After 5bdb1cf2; 103 | 3; 30; budget periods | 24; 5 | 141 | 4,360; 132; 80 | 4 | 0 | 0 |
+| After 572027d2; 104 | 3; 100 | 19; 4 | 112 | 12,986; 143; 58 | 3 | 9 | 0 |
+| After 572027d2; 105 | 1; 8; plain, no overlap | 15; 0 | 180 | 1,539; 180; 175 | 0 | 2 | 0 |
+
+The suite's short run passed 13 times in 13, seven of them on four overloaded cores. No run had a job that ran out of budget.
+
+Both findings of seed 102 said that a device had trained on another model. Each time it had attempted the round twice, first with a provisional block and then without, and the hash matched no combination of committed revisions.
+The trainer had most likely started the first attempt after its scheduled end, so that the checker attributed those hashes to the second. The records cannot exclude that the second attempt saw the provisional block, but both updates were empty, so no training result used it.
+The checker now ignores a cancelled attempt's hashes, which would not hide that case, and the finding has not recurred.
+
 ## Each promise and its check
 
 [tests/README.md](../tests/README.md) names the directed tests. This table says what the promise check adds under random faults.
