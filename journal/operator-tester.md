@@ -54,3 +54,16 @@ About 80 sentences stopped the tester. Most had a pronoun with two referents, or
 The changelog fell from 8,150 to 5,150 words, because earlier releases' fixes are now summaries. [Their causes](bugs/README.md) stay in the journal.
 
 The architecture page's modules exist and its layers are those that `make lint` enforces. No import cycle exists at run time; `simulation/fleet_model` has one among type annotations.
+
+## Installation
+
+Each ran once, in a new environment on two cores, and lowered the held-out loss from 4.44. The times include no download from the internet, and the wheel's run shared its cores with tests.
+
+| From | Installation | Demo | Final loss |
+|---|---|---|---|
+| A fresh clone, with `make demo` | 164 s, on shared cores | 95 s | 3.76 |
+| A wheel | 66 s, without PyTorch | 296 s | 3.79 |
+| A local git URL | 73 s | 173 s | 3.79 |
+
+`make test` in that clone passed the engine's tests and collected 5,474 others, which the tester did not run there.
+The `pip` of Python 3.11.7 refuses `fedlap[demo] @ git+file:///PATH`, and takes `git+file:///PATH#egg=fedlap[demo]`.
