@@ -377,6 +377,22 @@ Both findings of seed 102 said that a device had trained on another model. Each 
 The trainer had most likely started the first attempt after its scheduled end, so that the checker attributed those hashes to the second. The records cannot exclude that the second attempt saw the provisional block, but both updates were empty, so no training result used it.
 The checker now ignores a cancelled attempt's hashes, which would not hide that case, and the finding has not recurred.
 
+### Power losses
+
+Commit 2dd47158 ran on four virtual machines: one for the clients, and three with a coordinator, an aggregator and a key holder each. A power loss drops unsynced writes.
+Cohorts had 100 clients. The disks were capped at 400 operations per second during the last four power losses.
+
+| | |
+|---|---|
+| Power losses | 5 of all servers at once, three of them after all had been paused for 1 s; 1 of one machine |
+| Pauses inside a seal, release or commit | 35 |
+| Jobs; continuations; evaluations | 18; 6; 3 |
+| Versions recomputed | 115 |
+| Counted updates: all; of devices; of raw clients | 13,492; 130; 46 |
+| Operators' commands; resyncs | 1,895; 40 |
+| Longest time without any version | 18 s |
+| Findings | 0, also at a clock tolerance of 0 |
+
 ## Each promise and its check
 
 [tests/README.md](../tests/README.md) names the directed tests. This table says what the promise check adds under random faults.

@@ -106,3 +106,15 @@ Another model reviewer, which wrote none of the product, read each product commi
 | A phone on a fleet host now exchanges data with another site's relay | Stricter. It waits for two round trips, and the old test sent only the handshake |
 | `test_budget_is_left_for_the_last_round`, and the leader's site with very slow links | Stricter: both lost their expected failure, with the same cases and limits. The jobs that still run out of budget have a new one |
 | `test_leader_finishes_a_due_commit_before_it_stops` | As strict. Only its patch moved into a fixture, and it keeps its limit of 15 s although a stop may now wait longer |
+| The scheduler tests' fleet passes `median_block_seconds` to the next leader | As strict. It follows the product's job runner |
+
+No goal or scenario changed, and the guarantees changed only in wording. The reviewer found no regression. These changes are closest to a promise:
+
+| Change | Why it keeps the promises |
+|---|---|
+| A new leader awaits running aggregators | It waits at most one failure timeout from its takeover, and never delays a round that is already sealed |
+| A follower or key holder delays its planned stop | The hold changes no replicated state, and ends after 60 s without the leader. The promise check's SIGTERM faults cover it |
+| A seal no longer waits to unfreeze a lost aggregator | That notice could already time out |
+| Blob downloads resume, and prefetches use ranges | The digest still decides whether a blob is stored |
+| A queued write's error is raised by the next round | That round raises it before its output is taken, so no update comes from a wrong block |
+| A refill respects the budgets' cohort limit | It still adds as many members as the round lacks |
