@@ -45,8 +45,8 @@ One cluster had three coordinators, two aggregators and another party's three ke
 
 An aggregator that is added later is listed once it registers, or once the leader has been deployed again. Recording it in the replicated state would need a running cluster for `add-aggregator`, which works offline.
 
-Three mistakes still get a poor answer. `cluster status` with the key holders' profile asks for an aggregator. `cluster restore` from a key holder's data fails with a decoder's message.
-`token revoke` confirms a truncated token id, because another provider's ids can have any form.
+`cluster restore` from a key holder's data failed with a decoder's message, and now names the directory. `token revoke` confirmed a truncated token id. It cannot refuse one, because another provider's ids can have any form,
+so it now says that fedlap issues no such id. One mistake still gets a poor answer: `cluster status` with the key holders' profile asks for an aggregator.
 
 ## The manual
 

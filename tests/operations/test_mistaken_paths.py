@@ -1,8 +1,15 @@
-"""Commands that get the path of another file or directory than they expect."""
+"""Commands that get the path of another file or directory than they expect, or a part of an id."""
+
+import re
 
 import pytest
 
-from fedlap.protocol.errors import ConflictError, NotFoundError
+from fedlap.cli import token
+from fedlap.key_holder.state import KeyHolderState
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
+from fedlap.replication.messages import Record
+from fedlap.replication.state_files import write_record
 
 
 @pytest.fixture
@@ -58,3 +65,19 @@ def test_cluster_directory_is_not_taken_for_a_node_directory(cluster, run_comman
 def test_missing_key_holder_directory_names_the_option(cluster, run_command):
     with pytest.raises(NotFoundError, match="--directory or FEDLAP_KEY_HOLDERS"):
         run_command("key-holder", "renew", "--directory", "absent")
+
+
+def test_key_holder_data_is_not_taken_for_a_backup(cluster, run_command):
+    (cluster / "data").mkdir()
+    write_record(cluster / "data", Record(1, 1, (), encode_message(KeyHolderState())))
+    with pytest.raises(InvalidInputError, match="data holds no coordinator's state"):
+        run_command("cluster", "restore", "data", "nodes/coordinator-1")
+
+
+def test_revocation_of_a_truncated_token_id_is_not_confirmed(cluster, run_command, monkeypatch):
+    monkeypatch.setattr(token, "run_operator_call", lambda profile, call: None)
+    output = run_command("token", "issue", "phone", "--output", "phone.toml").output
+    token_id = re.search(r"\b[0-9a-f]{16}\b", output)[0]
+    assert run_command("token", "revoke", f"token:{token_id}").output == f"Revoked token:{token_id}.\n"
+    output = run_command("token", "revoke", f"token:{token_id[:-1]}").output
+    assert "Revoked" not in output and "issues no id of that form" in output

@@ -82,12 +82,20 @@ def revoke_token(
 ) -> None:
     """Refuse a token or a subject on all nodes, permanently."""
     from fedlap.security.machines import reject_ineffective_entry
+    from fedlap.security.tokens import has_own_id_format
 
     entries, description = list_revocation_entries(entry, devices)
     run_operator_call(profile, lambda client: client.add_revocation(*entries))
     if entry is not None:
         reject_ineffective_entry(entry)
-    typer.echo(f"Revoked {description}.")
+    kind, _, token_id = entries[0].partition(":")
+    if kind != "token" or has_own_id_format(token_id):
+        typer.echo(f"Revoked {description}.")
+    else:
+        typer.echo(
+            f"The nodes now refuse the id {token_id}, but fedlap issues no id of that form. Unless a trusted "
+            "issuer created it, this revokes nothing: give the whole id, or revoke subject:NAME."
+        )
 
 
 @app.command("trust")

@@ -30,6 +30,13 @@ _PROOF_SEPARATOR = "~"
 DECODING_ERRORS = (jwt.PyJWTError, msgspec.ValidationError, UnicodeError, RecursionError)
 # An issuer sets `nbf` from its own clock, and the token is used at once.
 _NOT_BEFORE_LEEWAY_SECONDS = 300
+_TOKEN_ID_SIZE_BYTES = 8
+
+
+def has_own_id_format(token_id: str) -> bool:
+    """Return whether fedlap may have issued `token_id`. A trusted issuer's ids can have any form."""
+    is_random_id = re.fullmatch(f"[0-9a-f]{{{2 * _TOKEN_ID_SIZE_BYTES}}}", token_id)
+    return bool(is_random_id or parse_machine_id(token_id) or parse_generation(token_id))
 
 
 class Identity(NamedTuple):
@@ -135,7 +142,7 @@ class TokenIssuer:
         set_key: str | None = None,
     ) -> str:
         expiry_unix_seconds = int(time.time() + lifetime_seconds)
-        token_id = token_id or secrets.token_hex(8)
+        token_id = token_id or secrets.token_hex(_TOKEN_ID_SIZE_BYTES)
         claims = {"sub": subject, "exp": expiry_unix_seconds, "role": role, "jti": token_id}
         claims |= {name: key for name, key in (("proof_key", proof_key), ("set_key", set_key)) if key}
         try:

@@ -232,8 +232,13 @@ def _copy_ended_state(
     """Cancel the jobs of `record` and copy their blobs. Return the state, its record and its blobs."""
     source = _open_blobs(source_directory)
     target = OwnedBlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
-    # The CDN's key would open later versions to the backup's readers, and a restore would undo its rotation.
-    state = replace(read_state(record, source), cdn=None)
+    try:
+        # The CDN's key would open later versions to the backup's readers. A restore would undo its rotation.
+        state = replace(read_state(record, source), cdn=None)
+    except InvalidInputError as error:
+        raise InvalidInputError(
+            f"{source_directory} holds no coordinator's state that this release can read: {error}"
+        ) from error
     for job in state.jobs:
         if not job.has_ended:
             state = state.replace_job(control_job(job, "cancel"))
