@@ -343,7 +343,7 @@ The duplicated, corrupted and over-budget uploads reached only the first jobs. N
 | Change | Shown to fail by |
 |---|---|
 | Each party must deliver updates in two jobs, and the statistics count each party's updates | The failed run's records give both findings. The suite removes a party's answers |
-| A job may wait for budget only if fewer than `min_updates` clients can pay for its round | The failed run's records give "4 clients can pay for its next round, such as device-0". The suite has 12 cases |
+| A job may wait for budget only if fewer than `min_updates` clients can pay for its round | The failed run's records give "4 clients can pay for its next round, such as device-0". The suite has 12 cases. A run that started only a third of its synthetic clients stalled, cancelled the job and gave this finding |
 | A GGUF base, with the engine on the devices | A client that never writes a correction into the engine, and reports the expected checksum: 36 findings in 47 hashed rounds |
 | The resync check meets devices again | A client that ignores `stale`: 1 finding from 4 such answers. Short runs have few, so this check needs long ones |
 
@@ -370,6 +370,7 @@ Each ran on two to four cores of a shared machine, with `--planned-stops` and a 
 | After 5bdb1cf2; 103 | 3; 30; budget periods | 24; 5 | 141 | 4,360; 132; 80 | 4 | 0 | 0 |
 | After 572027d2; 104 | 3; 100 | 19; 4 | 112 | 12,986; 143; 58 | 3 | 9 | 0 |
 | After 572027d2; 105 | 1; 8; plain, no overlap | 15; 0 | 180 | 1,539; 180; 175 | 0 | 2 | 0 |
+| 51fdd1c0; 106 | 3; 8; blocks of 800,001 parameters | 26; 9 | 145 | 1,144; 145; 54 | 3 | 2 | 0 |
 
 The suite's short run passed 13 times in 13, seven of them on four overloaded cores. No run had a job that ran out of budget.
 
@@ -392,6 +393,26 @@ Cohorts had 100 clients. The disks were capped at 400 operations per second duri
 | Operators' commands; resyncs | 1,895; 40 |
 | Longest time without any version | 18 s |
 | Findings | 0, also at a clock tolerance of 0 |
+
+### The final check
+
+Commit 7014f57e has the last product change. Each run had three to five cores, 240 s of random faults with `--planned-stops`, four lost sites and a restore.
+
+| | Seed 201 | Seed 202 | Seed 203 |
+|---|---|---|---|
+| Coordinators; clients a round; rounds a job | 3; 100; 8 | 5; 10; 12 | 3; 30; 8 |
+| Other settings | | GGUF and the engine | Budget periods |
+| Kills; SIGTERM stops; pauses | 40; 14; 11 | 33; 3; 38 | 51; 7; 25 |
+| Wiped disks; old disks | 12; 14 | 29; 16 | 17; 16 |
+| Hung `fsync`; deposed leaders | 2; 3 | 11; 4 | 1; 3 |
+| Of all these, at a step of a commit | 18 | 24 | 31 |
+| Jobs; continuations; evaluations | 23; 5; 5 | 26; 10; 3 | 28; 7; 6 |
+| Versions; beside another job's | 125; 81 | 244; 175 | 170; 112 |
+| Counted updates: all; of devices; of raw clients | 14,394; 154; 40 | 2,459; 232; 69 | 5,070; 165; 91 |
+| Hashed rounds of devices; resyncs | 164; 17 | 229; 6 | 186; 3 |
+| Operators' commands | 2,682 | 4,940 | 2,605 |
+| Enrolment answers; revocations | 2,069; 34 | 1,928; 35 | 1,896; 29 |
+| **Findings** | **0** | **0** | **0** |
 
 ## Each promise and its check
 

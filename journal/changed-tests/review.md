@@ -98,7 +98,7 @@ The same reviewer read every removed line of the tests, and the changes of the h
 
 ## From 56a97a04 to the release
 
-Another model reviewer, which wrote none of the product, read each product commit and each changed check. A second model reviewed [its own changes](promise-check.md).
+Another model reviewer, which wrote none of the product, read each product commit up to 7014f57e and each changed check. A second model reviewed [its own changes](promise-check.md).
 
 | Changed check | Verdict |
 |---|---|
