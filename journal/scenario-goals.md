@@ -98,11 +98,29 @@ The runs on 9 to 12 cores were side by side on an otherwise idle machine with 32
 The only comparison with the scheduler before the forecast is 120 rounds of `realistic` on six cores: 3d5b1d17 measured 1.223 with counted work 0.890, and the first five changes 1.085 with 0.927.
 Each ran under its own emulator, once.
 
-**Open:**
+## Measured again, with new seeds
 
-- With 4-bit uploads, the plan expects 0.03 more counted work than it gets, because it credits slow clients with a narrower upload than they send. `realistic` has the time to trade for it.
-- Dropouts alone discard about 0.063 of `realistic`'s work, by calculation: a phone that vanishes also loses its previous round's upload.
-- Two runs planned their first rounds with a training time that was 10 to 13% too short, probably because the fastest clients report first.
+One run each, beside other work on the machine's other cores. No run had a violation. They are of three commits:
+84aefabb for `hard_fleet` and `faults`, 7014f57e for `three_sites`, `short_tasks` and `uniform`, and 5bdb1cf2 for the others. Those of 84aefabb and 5bdb1cf2 ran before the commits were rebased.
+
+| Scenario, seed | Cores | `effective_ratio` | `counted_work` | Other goals |
+|---|---|---|---|---|
+| `faults`, 7 | 7 | 1.077 (1.08) | 0.979 (0.96) | Median round 4.04 s (4.1), longest 11.9 s (13) |
+| `dead_replica`, 201 | 3 | 1.018 (1.08) | 0.996 (0.97) | Longest round 7.2 s (12) |
+| `few_examples`, 201 | 4 | | | `time_ratio` 0.967 (1.05), longest round 4.2 s (8), participation 1.00 (0.98) |
+| `realistic`, 201 | 7 | 1.037 (1.06) | **0.932** (0.94) | Discarded **0.0707** (0.07), 166 kB down (170), coverage 0.835 (0.78), slow links 0.233 (0.21), slow processors 0.195 (0.15), 3.1 bits (2.8) |
+| `hard_fleet`, 7 | 7 | **1.163** (1.15) | 0.956 (0.92) | Slow links **0.199** (0.20), 1.9 bits (1.5) |
+| `uniform`, 202 | 7 | 1.007 (1.02) | 1.000 (0.99) | Duty 0.996 (0.97), 4.0 bits (3.5) |
+| `three_sites`, 202 | 5 | **1.148** (1.10) | **0.916** (0.95) | Fault delays 0.16, 0.52, 0.50, 0.63 (0.75), commit 2.0 s (3) |
+| `short_tasks`, 202 | 7 | **1.101** (1.10) | 0.974 (0.93) | **10.8** client-seconds (10), selection factor **1.62** (1.3), discarded 0.063 (0.12), slow links 0.226 (0.20) |
+
+- **`hard_fleet`** loses 0.05 of its ratio in rounds 1 and 2, which took 15.6 and 7.5 s with T = 4 s. Seeded clients know no upload rate, and round 1 needs 100 of 130 full-width uploads. The other rounds took 4.2 s on average.
+- **`short_tasks`** had 7 cores that were 83% busy on average, and had met every goal on 11. From round 40 its uploads and starts slowed down, and four rounds missed `min_updates` and replaced members. That resembles the earlier overload,
+  and the fleet model measures 0.972 with a factor of 1.3. It was not repeated on more cores, so a regression is not excluded.
+- **`three_sites`** ran on cores that were 73% busy. Round 1 took 40 s, and the partition at the seal cost round 15 a third of its work, because 4-bit resends do not fit.
+- **`realistic` and `three_sites`** lose most of their counted work in steady rounds. Those of `realistic` are 5% shorter than T and train 0.93. In a shorter run of `three_sites` they trained the same, where the plans expected 0.96.
+  The plan credits slow clients with a narrower upload than they reserve. The exact reservation is among the [rejected](#rejected) options, because it only trades the ratio for work. So did a work exponent of 2 with it.
+- **Discarded work.** Dropouts alone discard about 0.063 of `realistic`'s work, by calculation: a phone that vanishes also loses its previous round's upload.
 
 ## Few chats
 

@@ -2,12 +2,14 @@
 
 import random
 import re
+import statistics
 
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.fleet_model.__main__ import run_model
 from fedlap.aggregation.privacy.allowance import Allowance
+from fedlap.coordinator.scheduling.scheduler import Scheduler
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.simulation.fleet_model.client import Client
@@ -31,6 +33,25 @@ def test_an_uneven_fleet_hides_its_transfers():
     assert figures["counted_work"] > 0.93
     assert figures["slow_link_share"] > 0.2
     assert figures["mean_upload_bits"] > 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan assumes narrower uploads")
+def test_an_uneven_fleet_trains_the_work_that_its_plans_expect(monkeypatch):
+    expected_works, plan_next_cohort = [], Scheduler.plan_next_cohort
+
+    def record_plan(scheduler, now):
+        expected_works.append(scheduler.open_rounds[0].plan.counted_work)
+        return plan_next_cohort(scheduler, now)
+
+    monkeypatch.setattr(Scheduler, "plan_next_cohort", record_plan)
+    figures = run_fleet(
+        Assumptions(install_seconds=0.6),
+        uplink_factor=0.5,
+        link_sigma=0.5,
+        compute_sigma=0.25,
+        dropout_fraction=0.06,
+    )
+    assert figures["counted_work"] == pytest.approx(statistics.fmean(expected_works), abs=0.01)
 
 
 @pytest.mark.parametrize(("share", "job"), [(0.2, {}), (0.6, {}), (0.6, {"privacy_epsilon": "inf"})])
