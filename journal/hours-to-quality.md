@@ -36,28 +36,43 @@ The 300-round job of 8 steps, at a delta of 1e-7, had a loss of 2.074 after 240 
 
 ## The result
 
-The default job, with 20 steps of 128 tokens and eight trained clients:
+The default job, with 20 steps of 128 tokens and eight trained clients. The modelled phones train 48 tokens a second, on links of 10 Mbit/s, and their hours are the rehearsal's own. Rows with * ran on 37e77ff6 or 56a97a04, and the others before later changes to the scheduler.
 
-| Rounds | Final loss, by seed | Drift |
-|---|---|---|
-| 50 | 2.171, 2.166, 2.184 | 0.41, 0.42, 0.49 |
-| 60 | 2.132 | 0.48 |
-| 50, on a Q4_0 base, which starts at 3.040 | 2.264 | 0.37 |
-| 50, where phones keep a median of 13 chats | 2.176 | 0.40 |
+| Fleet | Rounds | Final loss, by seed | Drift | Hours; phone-hours |
+|---|---|---|---|---|
+| 6,500 of a million, epsilon 2 | 50 | 2.171, 2.166, 2.184 | 0.41, 0.42, 0.49 | |
+| | **55*** | 2.150 | 0.51 | 0.78; 9,220 |
+| | 60 | 2.132 | 0.48 | |
+| On a Q4_0 base, which starts at 3.040 | 50 | 2.264 | 0.37 | 0.72; 8,450 |
+| Phones keep a median of 13 chats | 50 | 2.176 | 0.40 | |
+| Half the cohort | 90* | 2.186 | 0.40 | 1.27; 7,790 |
+| 8 steps | 90* | 2.265 | 0.30 | 0.62; 7,860 |
+| 2,000 of 20,000, epsilon 8 | 60* | 2.187 | 0.41 | 0.89; 2,830 |
+| | **75*** | 2.156 | 0.43 | 1.12; 3,470 |
 
-Between the two, the job reaches 2.156 after about **55 rounds**. The 4-bit base gains 0.78 nats against 0.68, and starts 0.19 higher. Eight trained clients understate a real cohort's gain, so the rounds are an upper estimate.
+The 75 rounds have one seed, and three seeds of another row differ by 0.018 nats, or about five rounds. The 4-bit base gains 0.78 nats against 0.68, and starts 0.19 higher. Eight trained clients understate a real cohort's gain, so the rounds are an upper estimate.
 
-The times are derived, as tokens over speed, and phone-hours are those times the invited phones. The fleet model invites 12,300 for the target job, and 2,940 for 2,000 of 20,000; I took the latter for the release too.
+**No default brings the phone-hours nearer the goal.** For 7,800 phone-hours the default job runs 46 rounds, and by the rows above ends near 2.19. Half the cohort ends at the same loss in twice the time.
+I had expected 8 steps to save a third of the phone-hours, because they need fewer tokens in all. They end 0.07 nats higher: a round of 21 s no longer hides the transfers, so phones omit stripes.
 
-| | Release 0.4.0: 300 rounds of 1,024 tokens | Now: 55 rounds of 2,560 | Times less |
+The published times are derived, as tokens over speed, and phone-hours are those times the fleet model's invited phones. The speeds are the means of [alternating runs](packed-steps.md#against-release-040).
+
+| | Release 0.4.0 | 2,000 of 20,000, epsilon 8 | 6,500 of a million, epsilon 2 |
 |---|---|---|---|
-| SmolLM2, counted tokens per client-second of shipped clients on one machine | 222 | 865, with the engine on Q4_0 | |
-| Hours; phone-hours | 0.38; 1,130 | 0.045; 560 | 8.5; **2.0** |
-| The 3B layout: tokens per core-second, and the assumed ratio | 20, at 1.9 | 49, at 1.1 | |
-| Hours; phone-hours, estimated | 8.1; 23,800 | 0.88; 10,800 | 9; **2.2** |
+| Tokens of a phone that takes every round | 307,200 | 192,000 | 140,800 |
+| Invited phones | 3,060 | 3,100 | 11,900 |
+| SmolLM2: counted tokens per client-second of shipped clients | 230 | 872, with the engine on Q4_0 | 872 |
+| Hours; phone-hours | 0.371; 1,135 | 0.0612; 190 | 0.0449; 534 |
+| Times fewer | | **6.1; 6.0** | **8.3; 2.1** |
+| The 3B layout: tokens per core-second, and SmolLM2's ratio | 20, at 1.45 | 57, at 1.21 | 57, at 1.21 |
+| Hours; phone-hours, estimated | 6.2; 18,900 | 1.13; 3,510 | 0.83; 9,880 |
+| Times fewer | | 5.5; 5.4 | 7.5; 1.9 |
 
-**The hours meet the goal, and the phone-hours miss it.** The job trains 2.2 times fewer tokens per phone at 3.9 times the speed, but invites 4.2 times the phones. The rounds are those of the 16-bit base, although the speed is that of Q4_0.
-The two jobs differ in epsilon: at epsilon 8, the same million phones would need about a quarter of the cohort for the same noise, and so meet the goal. That job was not rehearsed.
+**In the release's own fleet both goals are met, and the target job misses that for phone-hours.** It invites 3.9 times the phones, to pay for a quarter of the epsilon and a tenth of the delta.
+Of the 6.1, a factor of 3.8 is the client's speed, and 1.6 the tokens. The release might also have needed fewer tokens with 75 rounds of 20 steps, which was not run.
+
+The release's 3,060 invited phones are those of today's fleet model for the same job. Its own model invited 6,000 and took 7.2 to 7.6 hours at 20 tokens a second, with a ratio of 2.7. I did not find the cause, so I took the lower figure.
+An earlier estimate for the 3B model assumed ratios of 1.9 and 1.1, and gave 9 and 2.2 times. The measured ratios are less favourable.
 
 ## The activation cache, estimated
 

@@ -35,6 +35,15 @@ SmolLM2, 300 rounds, the noise of 100M-parameter blocks, delta 1e-6, seed 1 unle
 
 The goals of the bold rows were 70%, 78% and 85%, over three seeds. All are missed, and the second has only one seed.
 
+Two of them ran again with seed 1 on 37e77ff6, after the [clamp](harmful-clients.md), the [shorter tenure](hours-to-quality.md) and [packed steps](packed-steps.md). The row with three times the tokens and the reference did not.
+
+| Job | Final loss | Gain | Drift | Predicted by `job validate` |
+|---|---|---|---|---|
+| 2,000 of 20,000, epsilon 8 | 2.131 | 66.1% | 0.42 | 67% |
+| 6,500 of 1,000,000, epsilon 2, now at delta 1e-7 | 1.965 | 81.3% | 0.56 | 83% |
+
+So the clamp and the packing cost nothing measurable, and the shorter tenure pays for the smaller delta.
+
 **The sample's size matters more than I assumed.** Two clients had been within a point of 16 at epsilon 8. At a server rate of 14 their sampling noise costs 15 points against eight, and makes the new plan look worse than the old one.
 If that loss is proportional to 1 / clients, the whole cohort would reach 67% in the first job and 87% in the last. That is an extrapolation from two points. A small sample also biases a sweep towards low rates.
 

@@ -50,3 +50,15 @@ and with it the format in which a shorter update is a prefix. With the default `
 Two more were calculated from the widths of the table's first row, whose stripes lack a share of their step with an RMS of 0.17. A narrow update pays for the whole norm, and could be scaled up to it: that recovers 5% of the signal,
 but the leading stripes then overshoot, and the RMS stays 0.17. Dividing a block's summed passes by their senders would keep the noise cancelling, but the last stripe would get 1.5 times the noise for no more signal.
 Only a first stripe that differs between clients, with that scaling, brings the shortfall down to about 0.07.
+
+**Decision.** No option meets the limit of 0.06 without a cost, so the divisor stays fixed.
+
+| Option | Error or shortfall | Cost |
+|---|---|---|
+| **As shipped** | 0.14 to 0.17 | None |
+| Divide each stripe by its senders | 0.05 to 0.07 | Three times the noise, which then no longer cancels between passes |
+| Divide a block's summed passes by their senders | Not calculated | 1.5 times the noise on the last stripe, for no more signal |
+| Every client sends all stripes | No stripe is omitted | A ratio of 1.170 for 1.065, and a quarter less of the slowest links' steps |
+| A first stripe per client, scaled to the whole norm | About 0.07 | A new update format, and a stripe's senders no longer nest, which the minimum sum size relies on |
+
+Those errors are from shortened runs. The whole `main_job`, over 300 rounds, later measured 0.047, within its limit.
