@@ -1,6 +1,7 @@
 # The target's runs
 
-The plan was one run of each long scenario, on one commit. `shared_fleet` ran on 56a97a04. The real size needed two fixes, and ran on 0c33e24d.
+The plan was one run of each long scenario, on one commit. `shared_fleet` ran on 56a97a04. The real size needed two fixes, so it and the other runs on separate machines ran on 0c33e24d.
+All had emulated trainers. `experiments/account_rounds.py` gives the rows below.
 
 ## The questions for separate machines
 
@@ -13,6 +14,25 @@ The plan was one run of each long scenario, on one commit. `shared_fleet` ran on
 
 The machines have 22 GB of usable disk and a limit of 20,000 open files each. Six aggregators need 45 GB each, so the 24 aggregator cores are twelve machines of two cores,
 as the manual's sizing rule says. That is the only change to the scenario.
+
+## The shared fleet, 300 rounds
+
+The unchanged scenario ran on 28 cores of one machine, whose other four were busy. It counted 430,002 updates in 58 minutes, and the audit found nothing.
+
+| | 300 rounds, 56a97a04 | First 55, 912e457f | Goal |
+|---|---|---|---|
+| `effective_ratio` | 1.003 = 0.963 / 0.960 | 1.009 = 0.981 / 0.972 | 1.05 |
+| `max_other_job_ratio` | 1.007 | 1.002 | 1.10 |
+| `discarded_work`, `client_seconds_per_update` | 0.067, 16.8 | 0.069, 16.9 | 0.10, 18 |
+| Delay of the site's loss, and of the rolling restart | 0.19, **1.70** periods | 0.24, 0.48 | 1.0 |
+| Longest round | 30.7 s | 17.0 s | |
+| `slow_link_share`, `slow_compute_share` | 0.245, 0.205 | 0.231, 0.201 | 0.22, 0.18 |
+| Peak memory of a coordinator, and of a key holder | 387, 339 MiB | 360, 280 MiB | 512 MiB |
+
+In round 45 an aggregator restarted while a site was down. Its neighbour got all of their site's clients, which was half of the uploads, and the reduce took 10.8 s. A key holder's restart then hit the same commit.
+Now a missing aggregator's clients spread over all sites, and every replica's planned stop waits for due commits. The two were not timed apart. An earlier run without them measured 0.77, so one run of 0.48 is weak evidence.
+
+Counted work was 0.97 to 0.98 at night and 0.94 to 0.96 from round 160 to the end, when more phones were online and the machine was 93% busy. The fleet took 15.2 cores and 25 GB, and the servers 6.6 cores.
 
 ## The real size: two attempts that were stopped
 
@@ -30,3 +50,50 @@ With the sizes (5597bf34) the submission of the 6 GB model took **154 s instead 
   This fault was in the [eight-round run](million-real-scale.md) too. It very probably explains that run's late third after the site's loss, which I had suspected of the spool.
 - **The key holders' leader had 62% of its time stolen** by its host. It fell behind with the masks, and the `unmask` step took 4, 17, 45 and 32 s, against 0.8 to 3.6 s in the first attempt.
   That leader needs 0.8 cores at this size, and nothing moves the role from a machine that is slow but answers in time. The three server machines with over 40% of stolen time were replaced, once.
+
+## The real size, 20 rounds
+
+**The answer is no on these machines: three sites carry the load, and two do not.** All 20 rounds of all jobs committed, with 217,231 updates and no violation.
+
+| | Measured | Goal |
+|---|---|---|
+| `effective_ratio` | **1.231** = 1.142 / 0.928 | 1.06, with 0.95 counted |
+| `max_other_job_ratio` | **1.241** | 1.10 |
+| Delay of the site's loss, and of the rolling restart | **0.72, 0.78** periods | 0.15 |
+| `server_cpu_seconds_per_update` | **0.135** | 0.04 |
+| `commit_seconds.p50` | **25 s** | 5 s |
+| `upload_bytes_per_update`, `slow_link_share` | 8.5 MB, 0.243 | 12 MB, 0.22 |
+
+| Rounds | Mean seconds | Mean counted work | Late updates a round | Commit, s | Median seconds from training's end to delivery |
+|---|---|---|---|---|---|
+| 1 to 6: the jobs start | 164 | 0.94 | 34 to 611 | 9 to 64 | 22 to 33 |
+| 7 to 14: a site is down, and the restart | 220 | 0.88 | 1 to 1,592 | 23 to 213 | 25 to 159 |
+| 15 to 20: three sites | 151 | 0.99 | 2 to 53 | 5 to 16 | 24 to 28 |
+
+T is 160 s, so the last six rounds alone would meet the ratio's goal. The third job ran only in the first two of them. With a site down, the eight aggregators were 86 to 97% busy or stolen, and uploads queued for two minutes.
+The returned site had 46% of the spooled updates in round 16.
+
+- **A machine's two cores were about one.** The tunnel of its virtual network took 0.6 to 0.7 cores under load, and 3 to 30% of its time was stolen over the run. The aggregators themselves used 6.3 cores of 24, as a mean.
+  Dividing the cores among twelve machines solved the disk, but was not compared with six machines of four cores.
+- **The commit competes with the uploads.** The median reduce took 13 s, against 2 to 4 s in quiet rounds. It waits for the busiest of twelve event loops, which sends a sum in pieces of 512 kB, one per iteration.
+  Two seals failed because a peer reset a new connection; its handshake probably expired in the phones' queue. Giving the transfer threads nice 10 changed nothing on one machine (reduce 0.24 and 0.22 s, 19.5 and 16.8 updates a second), but that test
+  did not reproduce the slow reduce. The next attempts are a port of their own for the aggregators' sums, as the replicas have, and a pause of the receivers during a reduce.
+- **Blocks were fetched repeatedly.** An aggregator needs a 200 MB block to build a catch-up patch. One second's stall of its own loop restarted that download from another site, and four aggregators logged 44 to 91 failed fetches each.
+  It now resumes (5a842c56), which has not run at this size.
+- **The spool's writes** were 43% of the transfer threads' samples on the slowest aggregator. A script wrote 286 files of 7.9 MB at 90 MB/s on four idle aggregator machines, in different orders:
+
+  | CPU ms per file | Shipped | `POSIX_FADV_DONTNEED` after each write | `O_DIRECT` |
+  |---|---|---|---|
+  | Four machines | 9.2, 12.2, 14.3, 13.9 | 5.0, 4.6, 7.6, 7.6 | 3.5, 2.0, 4.7, 4.4 |
+
+  That would save 6 to 9 of an aggregator's 106 ms per update. Neither is shipped: a seal would then read the updates that it subtracts from the disk, and that cost was not measured.
+
+## The aggregator's slice
+
+One coordinators' machine, two aggregators of two cores, and 24 cores for the phones. `effective_ratio` was **1.095** = 1.092 / 0.997 (goal 1.09), with 3.98 bits per value and **0.352** CPU seconds per update (0.35).
+The uploads are hidden: rounds 2 to 5 took 149 s on average with T = 160 s, and the whole excess is round 1's 270 s. The aggregators took 0.22 s per update of 53 MB, and were a quarter busy.
+The run used three cores in all, so one machine would have sufficed.
+
+## Power loss
+
+[The promise check](promise-check.md) ran on four machines through five power losses of all servers at once.
