@@ -88,6 +88,27 @@ The returned site had 46% of the spooled updates in round 16.
 
   That would save 6 to 9 of an aggregator's 106 ms per update. Neither is shipped: a seal would then read the updates that it subtracts from the disk, and that cost was not measured.
 
+## The main job, 300 rounds
+
+**It misses: 1.123** = 1.034 / 0.920, against 1.05 and 0.95, with 657,439 updates and no violation. Release 0.3.0 measured 1.074 = 1.014 / 0.944 on 116 cores.
+
+| Goal | Measured |
+|---|---|
+| Longest round, 18 s | **27 s**, when an aggregator was killed. The leader's kill and pause cost 0.12 and 0.37 periods |
+| 3 bits per value | **2.995** |
+| 250 kB down and 560 kB up per update | 246, 442 |
+| Coverage 0.80, slow links 0.22, slow processors 0.15, two leader changes, `aggregation_error` 0.06 | 0.824, 0.243, 0.186, 2, 0.047 |
+
+**The question of the machine is only partly answered.** Counted work was 0.91 to 0.93 in every twenty rounds, which is hardly better than on one machine. But two of the four aggregators had 27 and 34% of their time stolen, and the fleet's hosts were 60 to 75% busy or stolen.
+The time goes between a version and the next training: the median client started 3.3 s after the version that it waits for was announced, against 1.0 s with a quarter of the fleet. The median commit took 1.2 s against 0.3.
+A round of 12 s cannot absorb that, so clients train fewer steps and 20 to 130 updates a round come late. Whether the four event loops or the emulator cause the delay was not isolated; the same run with eight aggregators would tell.
+From round 120 on, fewer than 100 clients stood by, and 70 to 90 assignments a round were never seen. Scarce budgets in a fleet of 20,000 are the likely cause.
+
+## Real trainers
+
+`private_training` ran on f7177ea2 with the engine, once on the 16-bit model and twice on Q4_0. [Performance](../docs/performance.md#real-trainers) has the figures. T was 2.4 to 2.8 s. In the first run, round 1's 8.6 s were a tenth of the job.
+Rounds took 1.15 to 1.17 T at the median, and counted 1.22 to 1.25 times the budget's work. The held-out loss fell by only 0.016 to 0.06, as twelve clients a round learn little at epsilon 8.
+
 ## The aggregator's slice
 
 One coordinators' machine, two aggregators of two cores, and 24 cores for the phones. `effective_ratio` was **1.095** = 1.092 / 0.997 (goal 1.09), with 3.98 bits per value and **0.352** CPU seconds per update (0.35).
@@ -97,3 +118,8 @@ The run used three cores in all, so one machine would have sufficed.
 ## Power loss
 
 [The promise check](promise-check.md) ran on four machines through five power losses of all servers at once.
+
+## Not run
+
+`real_scale`, `full_size`, `lossy_links`, the tenfold scenarios and all of `real_training` have no run of this release. No run combines real trainers with the million phones: a machine holds about twenty real trainers.
+Of the three old leads, the stall of `large_blocks` did not recur in one run. The round of 196 s and the collapse at 20,000 clients remain unexplained. The real size had about 19,000 connected phones, and recovered from its overload.
