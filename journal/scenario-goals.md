@@ -116,7 +116,7 @@ One run each, beside other work on the machine's other cores. No run had a viola
 
 - **`hard_fleet`** loses 0.05 of its ratio in rounds 1 and 2, which took 15.6 and 7.5 s with T = 4 s. Seeded clients know no upload rate, and round 1 needs 100 of 130 full-width uploads. The other rounds took 4.2 s on average.
 - **`short_tasks`** had 7 cores that were 83% busy on average, and had met every goal on 11. From round 40 its uploads and starts slowed down, and four rounds missed `min_updates` and replaced members. That resembles the earlier overload,
-  and the fleet model measures 0.972 with a factor of 1.3. It was not repeated on more cores, so a regression is not excluded.
+  and the fleet model measures 0.972 with a factor of 1.3. On 12 cores, seed 301 at f7177ea2 met every goal: 0.967, work 0.998, 8.9 client-seconds and a factor of 1.3.
 - **`three_sites`** ran on cores that were 73% busy. Round 1 took 40 s, and the partition at the seal cost round 15 a third of its work, because 4-bit resends do not fit.
 - **`realistic` and `three_sites`** lose most of their counted work in steady rounds. Those of `realistic` are 5% shorter than T and train 0.93. In a shorter run of `three_sites` they trained the same, where the plans expected 0.96.
   The plan credits slow clients with a narrower upload than they reserve. The exact reservation is among the [rejected](#rejected) options, because it only trades the ratio for work. So did a work exponent of 2 with it.
