@@ -109,6 +109,9 @@ From round 120 on, fewer than 100 clients stood by, and 70 to 90 assignments a r
 `private_training` ran on f7177ea2 with the engine, once on the 16-bit model and twice on Q4_0. [Performance](../docs/performance.md#real-trainers) has the figures. T was 2.4 to 2.8 s. In the first run, round 1's 8.6 s were a tenth of the job.
 Rounds took 1.15 to 1.17 T at the median, and counted 1.22 to 1.25 times the budget's work. The held-out loss fell by only 0.016 to 0.06, as twelve clients a round learn little at epsilon 8.
 
+`real_training` ran once on bdb48eec, with the engine, seed 77 and 32 idle cores. **It misses: 1.44** = 1.40 / 0.973 against 1.06, with 0.75 patch bits per value against at least 1. The loss fell from 2.85 to 2.07, and the audit found nothing.
+Clients trained 93% of the time, yet the median round took 1.84 s with T = 1.41 s. So the excess is mostly inside their training rather than in waiting. Its cause was not isolated; a round's fixed costs weigh more now that the engine has shortened T.
+
 ## The aggregator's slice
 
 One coordinators' machine, two aggregators of two cores, and 24 cores for the phones. `effective_ratio` was **1.095** = 1.092 / 0.997 (goal 1.09), with 3.98 bits per value and **0.352** CPU seconds per update (0.35).
@@ -121,5 +124,5 @@ The run used three cores in all, so one machine would have sufficed.
 
 ## Not run
 
-`real_scale`, `full_size`, `lossy_links`, the tenfold scenarios and all of `real_training` have no run of this release. No run combines real trainers with the million phones: a machine holds about twenty real trainers.
+`real_scale`, `full_size`, `lossy_links` and the tenfold scenarios have no run of this release. No run combines real trainers with the million phones: a machine holds about twenty real trainers.
 Of the three old leads, the stall of `large_blocks` did not recur in one run. The round of 196 s and the collapse at 20,000 clients remain unexplained. The real size had about 19,000 connected phones, and recovered from its overload.
