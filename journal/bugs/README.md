@@ -1,7 +1,7 @@
 # Bugs found since release 0.3.0
 
 One file per bug: who found it, how it showed, its cause, its fix and its test. Those that are still open are in the
-[known issues](../../docs/known-issues.md).
+[known issues](../../README.md#known-issues).
 
 ## Lost data and wrong versions
 
