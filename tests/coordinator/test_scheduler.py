@@ -387,3 +387,25 @@ def test_members_whose_deliveries_close_each_round_are_not_stalled():
         fleet.commit_round(is_immediate=True)
     fleet.advance_time(0)
     assert len(fleet.scheduler.invitations.readiness.ready) == 11
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="the readiness still lists the withdrawn client")
+@pytest.mark.parametrize(("withdrawn_count", "expected_size"), [(1, 12), (12, 0)])
+def test_clients_that_withdraw_after_the_last_refresh_are_not_in_the_first_cohort(
+    withdrawn_count, expected_size
+):
+    scheduler = Scheduler(*create_job(), 0.0)
+    client_ids = [f"client-{index}" for index in range(13)]
+    for now in (1.0, 2.0):
+        reports = [ClientReport(key, CheckIn("job", 0, 0), now > 1) for key in client_ids]
+        scheduler.invitations.record_reports(reports, now)
+        scheduler.refresh_plans(now)
+    assert len(scheduler.invitations.readiness.ready) == 13
+    withdrawal = CheckIn("job", is_available=False)
+    reports = [ClientReport(key, withdrawal, True) for key in client_ids[:withdrawn_count]]
+    scheduler.invitations.record_reports(reports, 2.0)
+
+    action = scheduler.decide_action(100.0)
+
+    member_ids = () if action == "wait" else action.cohorts[0].client_ids
+    assert len(member_ids) == expected_size and set(member_ids) <= set(client_ids[withdrawn_count:])
