@@ -389,7 +389,6 @@ def test_members_whose_deliveries_close_each_round_are_not_stalled():
     assert len(fleet.scheduler.invitations.readiness.ready) == 11
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="the readiness still lists the withdrawn client")
 @pytest.mark.parametrize(("withdrawn_count", "expected_size"), [(1, 12), (12, 0)])
 def test_clients_that_withdraw_after_the_last_refresh_are_not_in_the_first_cohort(
     withdrawn_count, expected_size

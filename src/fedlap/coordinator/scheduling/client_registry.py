@@ -1,6 +1,7 @@
 """The invited clients, what they last reported, and whether they make progress. No I/O."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from fedlap.protocol.device_messages import CheckIn, PaceReport
@@ -97,3 +98,7 @@ class ClientReadiness:
     stalled: list[InvitedClient] = field(default_factory=list)
     """Present, but without progress for the progress timeout."""
     absent: list[InvitedClient] = field(default_factory=list)
+
+    def retain_clients(self, clients: Mapping[str, InvitedClient]) -> None:
+        for group in (self.ready, self.catching_up, self.stalled, self.absent):
+            group[:] = [client for client in group if clients.get(client.client_id) is client]

@@ -105,12 +105,21 @@ class Invitations:
         """The budgets cannot pay for the planned cohort, so clients with more budget replace members."""
         self._replaceable_counts: list[int] = []
         """Then the members' affordable rounds, descending. Each invitation removes the last one."""
-        self.readiness = ClientReadiness()
+        self._readiness = ClientReadiness()
+        self._has_removed_clients = False
         self.latest_version = 0
         self._grown_at = now
         """When more clients were ready than ever before."""
         self._short_at = now
         """When fewer than min_updates were last ready."""
+
+    @property
+    def readiness(self) -> ClientReadiness:
+        """That of the last refresh, without the clients whose invitations have ended since."""
+        if self._has_removed_clients:
+            self._readiness.retain_clients(self.clients)
+            self._has_removed_clients = False
+        return self._readiness
 
     @property
     def round_seconds(self) -> float:
@@ -220,7 +229,7 @@ class Invitations:
 
     def withdraw_client(self, client_id: str) -> None:
         """End the invitation without a failure. The client will not deliver its open rounds."""
-        self.clients.pop(client_id, None)
+        self._remove_client(client_id)
         self.leaving.pop(client_id, None)
         self.withdrawn_ids |= {client_id} & self._member_ids
 
@@ -240,7 +249,7 @@ class Invitations:
             elif (
                 client and client_id not in self._member_ids and fleet.is_revoked(client_id, client.token_id)
             ):
-                del self.clients[client_id]
+                self._remove_client(client_id)
         return True
 
     def classify_clients(self, patch_size_bytes: float, now: float) -> ClientReadiness:
@@ -271,7 +280,7 @@ class Invitations:
             elif self.min_task_end is None and client.task_end < math.inf:
                 # Round 1 takes the longest of several tasks, because nobody knows how long it will be.
                 client.capacity = 1 / _MAX_INVITATION_FACTOR
-        self.readiness = readiness = self.classify_clients(patch_size_bytes, now)
+        self._readiness = readiness = self.classify_clients(patch_size_bytes, now)
         for client in readiness.ready:
             if client.client_id not in self._member_ids:
                 client.progress_at = client.idle_at = now
@@ -356,7 +365,7 @@ class Invitations:
         self.leaving |= {key: ready[key] for key in ready.keys() & released_ids}
         self.leaving = {key: client for key, client in self.leaving.items() if key in self._member_ids}
         for client_id in released_ids:
-            self.clients.pop(client_id, None)
+            self._remove_client(client_id)
 
     def limit_cohort_size(self, cohort_size: int, is_budget_limited: bool) -> None:
         self.cohort_size, self.is_budget_limited = cohort_size, is_budget_limited
@@ -365,6 +374,9 @@ class Invitations:
         self._replaceable_counts = sorted(counts, reverse=True)
         if is_budget_limited:
             self._reinstate_interrupted_clients()
+
+    def _remove_client(self, client_id: str) -> None:
+        self._has_removed_clients |= self.clients.pop(client_id, None) is not None
 
     def _reinstate_interrupted_clients(self) -> None:
         """Reset their failures, once per _EXCLUSION_ROUNDS: the last rounds need their budgets."""
