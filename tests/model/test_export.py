@@ -222,3 +222,14 @@ def test_the_remains_of_a_killed_export_do_not_block_the_next_but_a_running_one_
         write_export(job.chain, 2, job.store.get_path, staged_directory)
 
     assert verify_export(directory).version == 2
+
+
+@pytest.mark.xfail(strict=True, reason="the directory is checked only at the start")
+def test_file_that_appears_during_an_export_is_not_overwritten(job, tmp_path):
+    (directory := tmp_path / "mount").mkdir()
+
+    with pytest.raises(ConflictError, match="not empty"), stage_export(directory) as staged_directory:
+        write_export(job.chain, 2, job.store.get_path, staged_directory)
+        (directory / "model.safetensors").write_bytes(b"copied")
+
+    assert {path.name: path.read_bytes() for path in directory.iterdir()} == {"model.safetensors": b"copied"}

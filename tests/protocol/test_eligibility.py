@@ -1,7 +1,12 @@
+import os
+import subprocess
+import sys
 import tomllib
+from pathlib import Path
 
 import msgspec
 import pytest
+from packaging.requirements import Requirement
 
 from fedlap.operations.job_control.job_file import load_job_file
 from fedlap.protocol.eligibility import Eligibility, describe_eligibility, is_eligible
@@ -63,3 +68,20 @@ def test_invalid_settings_are_named(tmp_path, line, message):
     (path := tmp_path / "job.toml").write_text(f"rounds = 2\nclients_per_round = 2\n{line}")
     with pytest.raises(InvalidInputError, match=message):
         load_job_file(path)
+
+
+def test_decoder_of_conditions_is_freed_without_memory_errors():
+    """scripts/test-lowest-versions runs this with the lowest permitted msgspec."""
+    code = (
+        "import msgspec; from fedlap.protocol.eligibility import Eligibility\n"
+        "for _ in range(2000): msgspec.json.Decoder(Eligibility).decode('{\"a\": [\"x\", 1.5]}')"
+    )
+    subprocess.run([sys.executable, "-c", code], env=os.environ | {"PYTHONMALLOC": "debug"}, check=True)
+
+
+@pytest.mark.xfail(strict=True, reason="the lower bound is 0.19")
+@pytest.mark.parametrize("version", ["0.19.0", "0.22.0"])
+def test_releases_of_msgspec_that_free_that_decoder_wrongly_are_excluded(version):
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    (requirement,) = (item for item in map(Requirement, project["dependencies"]) if item.name == "msgspec")
+    assert version not in requirement.specifier
