@@ -224,7 +224,6 @@ def test_the_remains_of_a_killed_export_do_not_block_the_next_but_a_running_one_
     assert verify_export(directory).version == 2
 
 
-@pytest.mark.xfail(strict=True, reason="the directory is checked only at the start")
 def test_file_that_appears_during_an_export_is_not_overwritten(job, tmp_path):
     (directory := tmp_path / "mount").mkdir()
 

@@ -8,8 +8,6 @@ from fedlap.model.provenance import get_sidecar_path
 from fedlap.operations.exports import gguf_export
 from fedlap.protocol.errors import ConflictError
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the output is checked only at the start")
-
 
 def write_output(path, content):
     path.write_bytes(content)

@@ -74,12 +74,11 @@ def test_decoder_of_conditions_is_freed_without_memory_errors():
     """scripts/test-lowest-versions runs this with the lowest permitted msgspec."""
     code = (
         "import msgspec; from fedlap.protocol.eligibility import Eligibility\n"
-        "for _ in range(2000): msgspec.json.Decoder(Eligibility).decode('{\"a\": [\"x\", 1.5]}')"
+        'for _ in range(2000): msgspec.json.Decoder(Eligibility).decode(\'{"a": ["x", 1.5]}\')'
     )
     subprocess.run([sys.executable, "-c", code], env=os.environ | {"PYTHONMALLOC": "debug"}, check=True)
 
 
-@pytest.mark.xfail(strict=True, reason="the lower bound is 0.19")
 @pytest.mark.parametrize("version", ["0.19.0", "0.22.0"])
 def test_releases_of_msgspec_that_free_that_decoder_wrongly_are_excluded(version):
     project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]

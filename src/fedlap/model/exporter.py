@@ -26,6 +26,7 @@ from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
+from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.scratch import delete_orphaned_directories, open_scratch_directory
 
 _SCRATCH_PREFIX = ".fedlap-export-"
@@ -79,10 +80,10 @@ def _write_model(
         file.writelines(serialise_tensors(tensors))
 
 
-def _require_empty_directory(directory: Path) -> None:
+def _require_empty_directory(directory: Path, own_path: Path | None = None) -> None:
     """A loaded model maps its weights, so nothing is overwritten."""
     delete_orphaned_directories(directory, _SCRATCH_PREFIX)
-    for path in directory.iterdir():
+    for path in set(directory.iterdir()) - {own_path}:
         if path.name.startswith(_SCRATCH_PREFIX):
             raise ConflictError(f"another export is writing to {directory}, in {path.name}")
         if path.name != "lost+found":
@@ -108,9 +109,11 @@ def stage_export(output_directory: Path) -> Iterator[Path]:
         yield directory
         sync_files([path for path in directory.rglob("*") if path.is_file()])
         if is_existing:
-            # No loader accepts the directory before it has the weights.
-            for path in sorted(directory.iterdir(), key=lambda path: path.name == WEIGHTS_FILE_NAME):
-                path.replace(output_directory / path.name)
+            with wait_for_directory_lock(output_directory):
+                _require_empty_directory(output_directory, scratch_directory.parent)
+                # No loader accepts the directory before it has the weights.
+                for path in sorted(directory.iterdir(), key=lambda path: path.name == WEIGHTS_FILE_NAME):
+                    path.replace(output_directory / path.name)
         else:
             directory.replace(output_directory)
     sync_directory(parent)

@@ -26,6 +26,7 @@ from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputEr
 from fedlap.protocol.statistics import Gain
 from fedlap.storage.blobs import BlobStore, compute_file_digest
 from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
+from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.scratch import open_scratch_directory
 
 MatrixType = Literal["Q8_0", "F16", "F32"]
@@ -43,21 +44,31 @@ class ExportedFile:
     """An estimate of the share of the job's gain that the file's tensor types hold."""
 
 
+def _require_new_file(path: Path) -> None:
+    if path.exists():  # A running assistant maps its file.
+        raise ConflictError(f"the output {path} exists; name a new file")
+
+
 @contextlib.contextmanager
 def _stage_file(output_path: Path) -> Iterator[Path]:
-    """Yield a path in a scratch directory. It and any provenance file durably become `output_path`'s."""
-    output_paths = (provenance.get_sidecar_path(output_path), output_path)
-    for path in output_paths[::-1]:
-        if path.exists():  # A running assistant maps its file.
-            raise ConflictError(f"the output {path} exists; name a new file")
+    """Yield a path in a scratch directory. It and any provenance file durably become `output_path`'s.
+
+    The provenance file is renamed first, so one without its model is the remainder of an interruption.
+    """
+    _require_new_file(output_path)
     create_directory_durably(output_path.parent)
     with open_scratch_directory(output_path.parent, ".fedlap-export-") as directory:
         yield (path := directory / "output")
-        for source, target in zip((provenance.get_sidecar_path(path), path), output_paths, strict=True):
-            if source.exists():
-                sync_files([source])
-                source.replace(target)
-    sync_directory(output_path.parent)
+        targets = {
+            provenance.get_sidecar_path(path): provenance.get_sidecar_path(output_path),
+            path: output_path,
+        }
+        sync_files(sources := [source for source in targets if source.exists()])
+        with wait_for_directory_lock(output_path.parent):
+            _require_new_file(output_path)
+            for source in sources:
+                source.replace(targets[source])
+                sync_directory(output_path.parent)
 
 
 def _write_model(
