@@ -71,7 +71,7 @@ class Driver:
         self.now, self.task_end_time = 0.0, float("inf")
         self.blobs = {chain.descriptor_digest, *chain.manifests[installed_version].blocks}
         self.stored_job = StoredJob(chain, installed_version)
-        self.record = ClientRecord()
+        self.record = ClientRecord(RecordPosition(0, 0))
         self.updates = {}
         self.inactive_jobs = {}
         self.example_count = 10

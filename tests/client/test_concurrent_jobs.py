@@ -113,7 +113,7 @@ def test_jobs_that_run_at_once_share_the_total_budget():
     assert min(costs) > 0 and compute_max_cost(8.0) / 2 < sum(costs) <= compute_max_cost(8.0)
 
 
-async def test_store_keeps_a_replaced_job_until_its_descriptor_is_deleted(tmp_path):
+async def test_store_keeps_the_manifests_of_a_replaced_job_until_its_descriptor_is_deleted(tmp_path):
     chains = [create_chain(3, job_id=job_id) for job_id in ("job", "second", "third")]
     with DiskStore(tmp_path) as store:
         for chain in chains:
@@ -125,7 +125,10 @@ async def test_store_keeps_a_replaced_job_until_its_descriptor_is_deleted(tmp_pa
         assert (job.chain.digests, job.installed_version, job.contributed_rounds) == (chains[0].digests, 2, 5)
         await store.delete_blobs([chain.descriptor_digest for chain in chains[1:]])
         await store.save_job(job)
-        assert [await store.load_inactive_job(chain.descriptor_digest) for chain in chains] == [None] * 3
+        assert [await store.load_inactive_job(chain.descriptor_digest) for chain in chains[1:]] == [None] * 2
+        store.add_blob([chains[1].descriptor_bytes])
+        job = await store.load_inactive_job(chains[1].descriptor_digest)
+        assert (job.chain.digests, job.installed_version, job.lost_head) == ([], 2, (3, chains[1].digests[3]))
     assert {path.name for path in (tmp_path / "manifests").iterdir() if path.is_file()} == set(
         chains[0].digests
     )

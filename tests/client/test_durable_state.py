@@ -14,14 +14,13 @@ from fedlap.protocol.errors import IntegrityError
 from tests.client.disk_driver import DiskDriver
 from tests.client.machine import Driver, create_chain
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the client forgets its durable state")
-
 CHAIN, SECOND_CHAIN = create_chain(20), create_chain(20, job_id="second")
 DISK_FULL = OSError(errno.ENOSPC, "No space left on device")
 FILE_NAMES = {
     "job": "job.json",
     "inactive_job": f".fedlap/jobs/{CHAIN.descriptor_digest}",
     "manifest": f"manifests/{CHAIN.digests[2]}",
+    "descriptor": f"blobs/{CHAIN.descriptor_digest}",
 }
 
 

@@ -130,14 +130,7 @@ class Executor:
                     await self._learner.unload_model()
                 if digest not in store.get_blob_digests() or not await store.verify_blob(digest):
                     return None
-                # The stored job becomes readable once its damaged descriptor has been downloaded again.
-                job = None if operation.is_new else await store.load_job()
-                if job is not None and job.chain.descriptor_digest == digest:
-                    return job
-                if not operation.is_new and (job := await store.load_inactive_job(digest)):
-                    await store.save_job(job)
-                    return job
-                return StoredJob(await store.create_chain(digest))
+                return await self._open_chain(digest, operation.is_new)
             case ops.SaveJob(job=job):
                 await reach_step("install.blocks_durable", job.installed_version)
                 await store.save_job(job)
@@ -159,6 +152,18 @@ class Executor:
             case _:
                 raise TypeError(f"{type(operation).__name__} is not an operation of the client")
         return None
+
+    async def _open_chain(self, digest: str, is_new: bool) -> StoredJob:
+        # The stored job becomes readable once its damaged descriptor has been downloaded again.
+        store, job = self._store, await self._store.load_job()
+        is_current = job is not None and job.chain.descriptor_digest == digest
+        job = job if is_current else await store.load_inactive_job(digest)
+        # With a nonce, a descriptor names the same job in every cluster.
+        if job is None or (is_new and not job.chain.descriptor.nonce):
+            return StoredJob(await store.create_chain(digest))
+        if not is_current:
+            await store.save_job(job)
+        return job
 
     async def _call_learner(self, operation: ops.Operation) -> object:
         learner = self._learner

@@ -112,11 +112,19 @@ class PendingUpdate:
     """Of the credential in its envelope. None for a plain update."""
 
 
+class ChainHead(NamedTuple):
+    version: int
+    """At least this. Records of release 0.5.0 and earlier give only the installed version."""
+    digest: str
+
+
 @dataclass(frozen=True, slots=True)
 class StoredJob:
     chain: ManifestChain
     installed_version: int = -1
     contributed_rounds: int = 0
+    lost_head: ChainHead | None = None
+    """The newest manifest that the client has verified, if `chain` lacks it. installed_version holds."""
 
 
 class JobCharges(Message, frozen=True):
@@ -168,7 +176,7 @@ class ClientRecord(Message, frozen=True):
     """That of the latest accepted check-in reply."""
     ledger: PrivacyLedger = PrivacyLedger()
     descriptor_digest: Digest | None = None
-    """The job of stale_blocks."""
+    """The job of stale_blocks. Release 0.5.0 and earlier state it only if there are any."""
     stale_blocks: frozenset[Count] = frozenset()
     """Blocks that must be downloaded in full before the next round."""
     has_foreign_job: bool = False
@@ -191,7 +199,7 @@ class ModelStore(Protocol):
         """Return the record of the last save_job. Called once, before every other method."""
 
     async def load_inactive_job(self, descriptor_digest: str) -> StoredJob | None:
-        """Return the last record of a job that another has replaced. Deleting its descriptor deletes it."""
+        """Return the last record of any job whose descriptor is in the store. No deletion loses it."""
 
     async def save_job(self, job: StoredJob) -> None:
         """Replace the job record atomically and durably. This installs job.installed_version."""

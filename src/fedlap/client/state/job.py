@@ -53,6 +53,7 @@ class JobState:
     ) -> None:
         self._inactive_jobs = inactive_jobs
         self.chain = chain = stored_job.chain
+        self._lost_head = stored_job.lost_head
         self.privacy = privacy
         self.scheme = create_scheme(chain.descriptor, chain.descriptor_digest)
         self.pacer = Pacer(chain.descriptor, self.scheme)
@@ -102,6 +103,11 @@ class JobState:
 
     # Check-ins
 
+    @property
+    def verified_version(self) -> int:
+        """The newest manifest that the client has ever verified."""
+        return max(self.chain.latest_version, self._lost_head.version if self._lost_head else -1)
+
     def apply_reply(self, reply: CheckInReply, request: CheckIn, now: float) -> None:
         chain = self.chain
         first_version = request.manifest_version + 1 if request.job_id == chain.descriptor.job_id else 0
@@ -113,6 +119,13 @@ class JobState:
             if reply.job.latest_version > self.announced_version:
                 self._announced_at = now
             self.announced_version, self.is_announced = reply.job.latest_version, True
+        if self._lost_head and reply.job and chain.latest_version >= reply.job.latest_version:
+            if self._lost_head.digest not in chain.digests:
+                raise IntegrityError(
+                    f"the manifests of {chain.descriptor.job_id} up to version {chain.latest_version} "
+                    f"lack {self._lost_head.digest}, which this client verified"
+                )
+            self._lost_head = None
         for version, digest in (
             *([(reply.job.latest_version, reply.job.latest_digest)] if reply.job else ()),
             *((item.base_version, item.base_digest) for item in reply.assignments),

@@ -172,10 +172,17 @@ class ClientMachine:
 
     def _handle_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
         operation, job, error = ended.operation, self.job, ended.error
-        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+        is_disk_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+        if is_disk_full and operation is self._deletion:
+            self._deletion = None  # The client is already waiting for space.
+        elif is_disk_full:
             # The store is as after an interruption. The leader gives the invitation to another client.
             self._saving, self._is_disk_full = None, True
             self._report_event(events.DiskFull(str(error), delay := self._disk_backoff.compute_delay()))
+            if self.phase == "loading":
+                # Any other phase would replace the stored record with an empty one.
+                self._operation = ops.Sleep(delay)
+                return
             if job is not None and (digests := job.sync.evict_blobs(snapshot.blob_digests)):
                 # The record may lack the resync. A deletion needs no space, and also survives a kill.
                 self._deletion = ops.DeleteBlobs(digests)
@@ -201,8 +208,8 @@ class ClientMachine:
                 self._adopt_enrolment(self._enrolment, snapshot)
 
     def _handle_check_in_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
-        chain, position = self.job.chain if self.job else None, self._check_ins.position
-        head = (chain.descriptor_digest, chain.latest_version) if chain else ("", -1)
+        job, position = self.job, self._check_ins.position
+        head = (job.chain.descriptor_digest, job.verified_version) if job else ("", -1)
         if (
             reply := self._check_ins.handle(ended, self._servers.aggregator_urls, head, self._servers.site)
         ) is None:
@@ -230,6 +237,8 @@ class ClientMachine:
 
     def _handle_phase_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
         match self.phase, ended.operation:
+            case "loading", ops.Sleep():
+                self._operation = ops.LoadState()
             case "loading", _:
                 stored_job, self._record = ended.get_result()
                 self._check_ins.position, self.phase = self._record.position, "idle"
@@ -243,12 +252,19 @@ class ClientMachine:
                     logger.info("the service has asked for the next check-in in %.0f s", seconds)
                     self._start_sleep(seconds)
                 if stored_job is not None and not self._has_foreign_job:
+                    if self._record.position is not None and self._record.descriptor_digest is None:
+                        digest = stored_job.chain.descriptor_digest
+                        self._record = replace(self._record, descriptor_digest=digest)
                     self._open_job(stored_job, snapshot)
             case "opening", ops.OpenChain(descriptor_digest=digest):
                 if (stored_job := ended.get_result()) is not None:
-                    self._open_job(stored_job, snapshot)
+                    job, reply = self._open_job(stored_job, snapshot), self._check_ins.reply
                     self._descriptor_backoff.reset()
-                    self._handle_reply(self._check_ins.reply, snapshot)
+                    if reply.job is not None and reply.job.latest_version < job.verified_version:
+                        # The reply's order was checked against the previous job.
+                        self._enter_phase("awaiting_invitation")
+                    else:
+                        self._handle_reply(reply, snapshot)
                 elif server := self._servers.choose_aggregator(snapshot.now):
                     download = Download(kind="blob", digest=digest, max_size_bytes=_MAX_DESCRIPTOR_BYTES)
                     self._operation = ops.FetchBlob(download, server.url, self._servers.stall_timeout_seconds)
@@ -321,19 +337,21 @@ class ClientMachine:
         is_ending = job.chain.descriptor_digest == self._ending_digest and not job.privacy.violation
         return is_ending or self.phase == "participating"
 
-    def _open_job(self, stored_job: StoredJob, snapshot: ops.Snapshot) -> None:
+    def _open_job(self, stored_job: StoredJob, snapshot: ops.Snapshot) -> JobState:
         record, chain, version = self._record, stored_job.chain, stored_job.installed_version
-        digests = chain.manifests[version].blocks if version >= 0 else ()
+        digests = chain.manifests[version].blocks if 0 <= version <= chain.latest_version else ()
         stale_blocks = {block for block, digest in enumerate(digests) if digest not in snapshot.blob_digests}
-        if record.descriptor_digest == chain.descriptor_digest:
-            stale_blocks |= record.stale_blocks
-        inactive_job = self._inactive_jobs.pop_job(chain.descriptor.job_id)
-        if inactive_job is not None and inactive_job.descriptor_digest == chain.descriptor_digest:
-            stale_blocks |= inactive_job.stale_blocks
+        entries = (record, self._inactive_jobs.pop_job(chain.descriptor.job_id))
+        known = [item for item in entries if item and item.descriptor_digest == chain.descriptor_digest]
+        stale_blocks.update(*(item.stale_blocks for item in known))
+        if version >= 0 and not known:
+            # The record has lost the job, and with it any pending resync.
+            stale_blocks.update(range(len(chain.descriptor.layout.blocks)))
         privacy = self._create_account(chain, record.ledger, snapshot)
         self.job = JobState(
             self._client_id, stored_job, stale_blocks, privacy, self._inactive_jobs, self._report_event
         )
+        return self.job
 
     # New operations
 
@@ -456,11 +474,10 @@ class ClientMachine:
             inactive_jobs=self._inactive_jobs.jobs,
         )
         if job is not None:
-            digest = job.chain.descriptor_digest if job.sync.stale_blocks else None
             record = replace(
                 record,
                 ledger=job.privacy.ledger,
-                descriptor_digest=digest,
+                descriptor_digest=job.chain.descriptor_digest,
                 stale_blocks=job.sync.stale_blocks,
             )
         if record != self._record:

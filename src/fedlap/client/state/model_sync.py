@@ -66,6 +66,7 @@ class ModelSync:
         self._inactive_jobs = inactive_jobs
         self.operation: Operation | None = None
         self.installed_version = stored_job.installed_version
+        """It exceeds the chain's latest version until lost manifests are fetched again."""
         self.stale_blocks = frozenset(stale_blocks)
         """Blocks whose trained values must all be downloaded again."""
         self._mismatched_blocks: frozenset[int] = frozenset()
@@ -108,16 +109,18 @@ class ModelSync:
         """Return what a full disk should lose: stale blocks, other jobs' models, and the references."""
         chain, self._keeps_references = self._chain, False
         stale = stored & {item.blocks[block] for block in self.stale_blocks for item in chain.manifests}
-        installed = chain.manifests[self.installed_version].blocks if self.installed_version >= 0 else ()
+        version = min(self.installed_version, chain.latest_version)
+        installed = chain.manifests[version].blocks if version >= 0 else ()
         stale -= {digest for blocks in list_bases(chain) for digest in blocks if digest not in installed}
         revisions = stored & {digest for item in chain.manifests for digest in item.blocks}
         revisions |= stored & {digest for job in self._inactive_jobs.jobs for digest in job.blob_digests}
         self._inactive_jobs.drop_models()
-        return stale | (revisions - list_required_blobs(chain, self.installed_version, stored))
+        revisions -= self._inactive_jobs.list_blob_digests()
+        return stale | (revisions - list_required_blobs(chain, version, stored))
 
     def list_retained_blobs(self, stored: Set[str]) -> frozenset[str]:
         """Return the blobs to keep while the client serves another job: one version, and its bases."""
-        chain, version = self._chain, self.installed_version
+        chain, version = self._chain, min(self.installed_version, self._chain.latest_version)
         digests = list_required_blobs(chain, version, stored)
         if version > 1:
             digests -= set(chain.manifests[version - 1].blocks).difference(*list_bases(chain))

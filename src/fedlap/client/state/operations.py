@@ -110,7 +110,7 @@ class OpenChain(Operation):
 
     descriptor_digest: str
     is_new: bool = False
-    """Ignore the stored job."""
+    """The stored jobs may be those of another cluster."""
 
 
 class SaveRecord(Operation):

@@ -1,12 +1,12 @@
 """The model store on disk.
 
-    job.json   the installed version; replacing this file is the install
+    job.json   the current job and its installed version; see job_records.py
     record.json the order of replies, an unfinished resync and the privacy ledger
     record.json.unreadable-ledger  a record.json whose read failed, until its ledger is recovered
     blobs/     the base, assets, the descriptor, and revisions of a job that trains every value; by digest
     values/    the trained values of other revisions
     .fedlap/seed  a link to the GGUF file of `client seed`
-    .fedlap/jobs/ the last job.json of each job that another has replaced, by descriptor digest
+    .fedlap/jobs/ the records of all jobs
     manifests/ the verified manifests, by digest
     download/  the unfinished download
     updates/   updates whose round is open
@@ -28,6 +28,7 @@ import msgspec
 
 from fedlap.client.interfaces import (
     UNKNOWN_COST,
+    ChainHead,
     ClientRecord,
     Download,
     PendingUpdate,
@@ -38,8 +39,9 @@ from fedlap.client.store.checked_files import encode_with_checksum, read_checked
 from fedlap.client.store.disk_download import FileSink
 from fedlap.client.store.disk_updates import UpdateDirectory
 from fedlap.client.store.foreign_files import clear_asset_directory, require_no_foreign_records
+from fedlap.client.store.job_records import JobRecord, JobRecords
 from fedlap.client.store.model_files import ModelFiles
-from fedlap.protocol.encoding import Count, Digest, decode_message
+from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import (
     FedlapError,
     IntegrityError,
@@ -57,15 +59,6 @@ ResultT = TypeVar("ResultT")
 
 _KEPT_RECORD_NAME = "record.json.unreadable-ledger"
 """It exists only while no charge has been saved since it was record.json, so its ledger is current."""
-
-
-class _JobRecord(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
-    descriptor_digest: Digest
-    manifest_digest: Digest
-    """The newest manifest. Its parents lead to all others."""
-    installed_version: Count
-    contributed_rounds: Count
 
 
 class _RecordFile(msgspec.Struct, frozen=True):
@@ -90,7 +83,7 @@ class DiskStore:
         self._directory = directory
         self._manifests = BlobStore(directory / "manifests")
         self._updates = UpdateDirectory(directory / "updates")
-        self._inactive_directory = directory / ".fedlap/jobs"
+        self._jobs = JobRecords(directory)
         self._saved_manifest_digests: set[str] = set()
         self._sink: FileSink | None = None
         self._executor = ThreadPoolExecutor(1, "fedlap-store")
@@ -117,7 +110,7 @@ class DiskStore:
         return await self.run_in_order(self._read_job)
 
     async def load_inactive_job(self, descriptor_digest: str) -> StoredJob | None:
-        return await self.run_in_order(self._read_job_file, self._inactive_directory / descriptor_digest)
+        return await self.run_in_order(lambda: self._open_job(self._jobs.find_record(descriptor_digest)))
 
     async def save_job(self, job: StoredJob) -> None:
         await self.run_in_order(self._write_job, job, list(job.chain.digests))
@@ -140,7 +133,7 @@ class DiskStore:
 
     async def delete_blobs(self, digests: Collection[str]) -> None:
         if digests:
-            await self.run_in_order(self._delete_blobs, frozenset(digests))
+            await self.run_in_order(self._files.delete_blobs, frozenset(digests))
 
     async def open_download(self, download: Download) -> FileSink:
         # Also waits for a `finish` whose caller was cancelled.
@@ -174,12 +167,6 @@ class DiskStore:
         for asset in assets:
             (directory / asset.file_name).symlink_to(blob_directory / asset.digest)
         return directory
-
-    def _delete_blobs(self, digests: Set[str]) -> None:
-        for path in self._inactive_directory.glob("*"):
-            if path.name in digests:
-                path.unlink()
-        self._files.delete_blobs(digests)
 
     def _open_sink(self, download: Download) -> FileSink:
         if self._sink is None or self._sink.download != download:
@@ -231,31 +218,39 @@ class DiskStore:
         with contextlib.suppress(NotFoundError, IntegrityError):
             download, _ = read_checked_file(self._directory / "download/download.json", Download)
             self._sink = FileSink(self._files, self.run_in_order, download, self._directory / "download/body")
-        if job := self._read_job_file(self._directory / "job.json"):
-            self._saved_manifest_digests = set(job.chain.digests)
+        job = self._open_job(self._jobs.load_current())
+        self._saved_manifest_digests = set(job.chain.digests if job else ())
+        if job is not None:
             self._mark_superseded_revisions(job)
         return job
 
-    def _read_job_file(self, path: Path) -> StoredJob | None:
-        if not path.exists():
+    def _open_job(self, record: JobRecord | None) -> StoredJob | None:
+        """Return None without an intact descriptor. The job is opened again after that download."""
+        if record is None:
             return None
         try:
-            record, _ = read_checked_file(path, _JobRecord)
-            chain = self._read_chain(record)
-        except FedlapError as error:
-            logger.warning("the stored job is unreadable, so its manifests are fetched again: %s", error)
+            chain = self._open_chain(record.descriptor_digest)
+        except FedlapError:
             return None
-        return StoredJob(
-            chain, min(record.installed_version, chain.latest_version), record.contributed_rounds
-        )
+        lost_head = None
+        try:
+            for _, encoded_manifest in reversed(list(self._iterate_manifests(record))):
+                chain.append_manifest(encoded_manifest)
+        except FedlapError as error:
+            logger.info("the manifests of job %s are fetched again: %s", chain.descriptor.job_id, error)
+            lost_head = ChainHead(
+                max(record.manifest_version, record.installed_version), record.manifest_digest
+            )
+        return StoredJob(chain, record.installed_version, record.contributed_rounds, lost_head)
 
     def _mark_superseded_revisions(self, job: StoredJob) -> None:
         """The installed version's parent can still be the base version of a round."""
         descriptor, manifests = job.chain.descriptor, job.chain.manifests
+        installed_version = min(job.installed_version, job.chain.latest_version)
         self._files.superseded_revisions = {
             manifests[version].blocks[block]: descriptor.layout.blocks[block]
-            for version, block in enumerate(descriptor.schedule[: max(job.installed_version - 1, 0)])
-            if manifests[version].blocks[block] != manifests[job.installed_version].blocks[block]
+            for version, block in enumerate(descriptor.schedule[: max(installed_version - 1, 0)])
+            if manifests[version].blocks[block] != manifests[installed_version].blocks[block]
         }
 
     def _open_chain(self, descriptor_digest: str) -> ManifestChain:
@@ -263,51 +258,41 @@ class DiskStore:
         self._files.select_layout(chain.descriptor.layout)
         return chain
 
-    def _read_chain(self, record: _JobRecord) -> ManifestChain:
-        chain = self._open_chain(record.descriptor_digest)
-        for _, encoded_manifest in reversed(list(self._iterate_manifests(record))):
-            chain.append_manifest(encoded_manifest)
-        return chain
-
-    def _iterate_manifests(self, record: _JobRecord) -> Iterator[tuple[str, bytes]]:
+    def _iterate_manifests(self, record: JobRecord) -> Iterator[tuple[str, bytes]]:
         """Yield each digest and manifest, the newest first."""
         digest = record.manifest_digest
         while digest != record.descriptor_digest:
             yield digest, (data := self._manifests.read_blob(digest))
             digest = decode_message(data, Manifest).parent
 
-    def _deactivate_job(self) -> None:
-        with contextlib.suppress(NotFoundError, IntegrityError):
-            record, _ = read_checked_file(self._directory / "job.json", _JobRecord)
-            if record.descriptor_digest in self._files.digests:
-                self._inactive_directory.mkdir(parents=True, exist_ok=True)
-                path = self._inactive_directory / record.descriptor_digest
-                write_file_durably(path, encode_with_checksum(record))
-
     def _delete_unused_manifests(self) -> None:
+        """The manifests of a job stay as long as its descriptor."""
         digests = self._manifests.list_digests() - self._saved_manifest_digests
-        for path in self._inactive_directory.glob("*"):
+        for record in self._jobs.iterate_records(self._files.digests):
             with contextlib.suppress(FedlapError):
-                record, _ = read_checked_file(path, _JobRecord)
                 digests -= {digest for digest, _ in self._iterate_manifests(record)}
         for digest in digests:
             self._manifests.delete_blob(digest)
 
     def _write_job(self, job: StoredJob, manifest_digests: list[str]) -> None:
-        if is_new_job := manifest_digests[0] not in self._saved_manifest_digests:
-            self._deactivate_job()
         for version, digest in enumerate(manifest_digests):
             if digest not in self._saved_manifest_digests:
                 self._manifests.write_blob(job.chain.get_manifest_bytes(version))
-        record = _JobRecord(
+        head = job.lost_head or ChainHead(len(manifest_digests) - 1, manifest_digests[-1])
+        previous, installed_version = self._jobs.current, job.installed_version
+        if previous is not None and previous.manifest_digest in manifest_digests:
+            # The caller of an install may have been cancelled, and has then not learned of it.
+            installed_version = max(installed_version, previous.installed_version)
+        record = JobRecord(
             descriptor_digest=job.chain.descriptor_digest,
-            manifest_digest=manifest_digests[-1],
-            installed_version=job.installed_version,
+            manifest_digest=head.digest,
+            manifest_version=head.version,
+            installed_version=installed_version,
             contributed_rounds=job.contributed_rounds,
         )
-        write_file_durably(self._directory / "job.json", encode_with_checksum(record))
+        self._jobs.save_record(record)
+        is_new_job = self._saved_manifest_digests.isdisjoint(manifest_digests)
         self._saved_manifest_digests = set(manifest_digests)
         self._mark_superseded_revisions(job)
         if is_new_job:
-            (self._inactive_directory / record.descriptor_digest).unlink(missing_ok=True)
             self._delete_unused_manifests()

@@ -65,16 +65,13 @@ class MemoryStore:
         return dataclasses.replace(install.job, chain=install.job.chain.copy_prefix(install.manifest_count))
 
     async def load_inactive_job(self, descriptor_digest: str) -> StoredJob | None:
-        return self._inactive_jobs.pop(descriptor_digest, None)
+        return self._inactive_jobs.get(descriptor_digest) if descriptor_digest in self._digests else None
 
     async def save_job(self, job: StoredJob) -> None:
         digest = self._installs[-1].job.chain.descriptor_digest if self._installs else ""
-        if (
-            digest != job.chain.descriptor_digest
-            and digest in self._digests
-            and (last_job := await self.load_job())
-        ):
+        if digest != job.chain.descriptor_digest and (last_job := await self.load_job()):
             self._inactive_jobs[digest] = last_job
+        self._inactive_jobs.pop(job.chain.descriptor_digest, None)
         self._installs.append(_Install(job, len(job.chain.manifests), tuple(self._digests)))
 
     async def load_record(self) -> ClientRecord:
@@ -99,7 +96,6 @@ class MemoryStore:
     async def delete_blobs(self, digests: Collection[str]) -> None:
         self.corrupt_digests.difference_update(digests)
         self._digests.difference_update(digests)
-        self._inactive_jobs = {key: job for key, job in self._inactive_jobs.items() if key not in digests}
 
     async def open_download(self, download: Download) -> DownloadSink:
         if self._sink is None or self._sink.download != download:
