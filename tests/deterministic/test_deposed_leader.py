@@ -24,7 +24,7 @@ def get_node_directory(cluster, host):
 
 
 def create_backup(cluster, host, name="backup"):
-    return backup.create_backup(get_node_directory(cluster, host), cluster.directory / name)
+    return backup.create_backup(get_node_directory(cluster, host), cluster.directory / name, is_offline=True)
 
 
 async def restore_backup(cluster, empty_hosts):

@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import functools
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.operations.backups import backup
-from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.backups.backup import restore_backup
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
@@ -22,6 +23,8 @@ from fedlap.storage.blobs import BlobStore
 from tests.support.cluster import provision_cluster, run_cluster
 
 LINEAGE = Lineage("first")
+# No coordinator runs in most of these tests.
+create_backup = functools.partial(backup.create_backup, is_offline=True)
 
 
 @pytest.fixture
@@ -145,9 +148,10 @@ def test_empty_old_or_corrupt_source_never_replaces_a_backup(tmp_path, nodes):
 
 
 def test_corrupt_backup_restores_no_record(tmp_path, nodes):
-    digest = commit_job(nodes[0], 1)
+    commit_job(nodes[0], 1)
     create_backup(nodes[0], tmp_path / "backup")
-    (tmp_path / "backup" / "blobs" / digest).write_bytes(b"corrupt")
+    for path in (tmp_path / "backup").rglob(read_record(tmp_path / "backup").indexes[0]):
+        path.write_bytes(b"corrupt")
     with pytest.raises(IntegrityError):
         restore_backup(tmp_path / "backup", nodes[1])
     assert read_record(nodes[1] / "data") == EMPTY_RECORD
@@ -176,7 +180,7 @@ def test_later_record_that_never_had_the_saved_job_does_not_replace_the_backup(t
 
 def test_read_error_does_not_let_another_history_replace_the_backup(tmp_path, nodes, monkeypatch):
     def read_bytes(path):
-        if path.parent == tmp_path / "backup" / "blobs":
+        if path.parent.name == "blobs" and path.is_relative_to(tmp_path / "backup"):
             raise OSError(errno.EIO, "Input/output error")
         return original_read_bytes(path)
 
@@ -314,8 +318,10 @@ async def test_backup_of_a_coordinator_that_is_behind_fails(tmp_path):
         leader_id = await cluster.find_leader_id()
         node_id = "coordinator-2" if leader_id == "coordinator-1" else "coordinator-1"
         arguments = cluster.get_node_directory(node_id), tmp_path / "backup"
-        assert list((await asyncio.to_thread(create_backup, *arguments)).revocations) == ["subject:first"]
+        assert list((await asyncio.to_thread(backup.create_backup, *arguments)).revocations) == [
+            "subject:first"
+        ]
         cluster.kill_node(node_id)
         await cluster.operator.add_revocation("subject:second")
         with pytest.raises(ConflictError, match=f"outdated: {node_id} lacks"):
-            await asyncio.to_thread(create_backup, *arguments)
+            await asyncio.to_thread(backup.create_backup, *arguments)

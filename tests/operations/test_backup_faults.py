@@ -23,7 +23,6 @@ from tests.operations.test_backup import list_referenced_blobs
 from tests.support.cluster import provision_cluster, run_cluster
 from tests.support.disk_faults import flip_bit
 
-pytestmark = pytest.mark.xfail(strict=True, reason="B3")
 CAPACITY_BYTES = 1_000_000
 
 

@@ -294,6 +294,10 @@ def renew_credentials(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> Non
 def create_backup(
     node_directory: CoordinatorDirectory,
     backup_directory: Annotated[Path, typer.Argument(help="A new directory, or a backup to update.")],
+    offline: Annotated[
+        bool,
+        typer.Option("--offline", help="The other coordinators are stopped or lost."),
+    ] = False,
     include_unconfirmed: Annotated[
         bool,
         typer.Option(
@@ -310,7 +314,11 @@ def create_backup(
     from fedlap.operations.backups import backup
 
     state = backup.create_backup(
-        node_directory, backup_directory, includes_unconfirmed=include_unconfirmed, verifies_all=verify
+        node_directory,
+        backup_directory,
+        is_offline=offline,
+        includes_unconfirmed=include_unconfirmed,
+        verifies_all=verify,
     )
     typer.echo(f"Saved:\n{backup.format_jobs(state)}")
 
@@ -345,7 +353,11 @@ def restore_backup(
     """Restore a backup to one stopped, empty coordinator, after all coordinators have lost their data."""
     from fedlap.operations.backups import backup
 
-    state = backup.restore_backup(backup_directory, node_directory)
+    damage = None
+    try:
+        state = backup.restore_backup(backup_directory, node_directory)
+    except backup.DamagedBackupError as error:
+        state, damage = error.state, error
     typer.echo(f"Restored:\n{backup.format_jobs(state)}")
     _replace_revoked_operator(node_directory, set(state.revocations))
     typer.echo("Start all nodes. Continue an interrupted job with `fedlap job submit --from JOB@VERSION`.")
@@ -353,3 +365,5 @@ def restore_backup(
         "If the key holders are new, first run `fedlap key-holder merge` on each former one's data "
         "directory. Otherwise they lack the clients' costs, and a continuation states no epsilon."
     )
+    if damage:
+        raise damage

@@ -34,13 +34,13 @@ WORDINGS = {
         "coordinator_unreachable",
         "fedlap cluster replace",
         "Jobs are halted",
-        "stop all coordinators, back this one up unless a backup is later, move every data directory away, "
-        "and restore that backup",
+        "stop all coordinators, back this one up with --offline unless a backup is later, move every data "
+        "directory away, and restore that backup",
         "stop all coordinators, move every data directory away, and restore the latest backup",
         "",
         # Aggregators and clients have seen the other history's epochs, so only a new lineage reaches them.
-        "stop all coordinators, back up {} into a new directory, move every data directory away, and restore "
-        "that backup",
+        "stop all coordinators, back up {} into a new directory with --offline, move every data directory "
+        "away, and restore that backup",
         "Check the clocks. If the certificate has expired or names another host, run `fedlap cluster renew` "
         "and deploy that node. Otherwise copy the current ca.pem into your profile's ca_certificate.",
         "put its URL into your profile",

@@ -7,13 +7,13 @@ that are newer than the backup, and a restored job would give those version numb
 import bisect
 import contextlib
 import fcntl
-import logging
 import math
 import os
 import socket
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
@@ -21,15 +21,28 @@ from msgspec.structs import replace
 from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.model.tensor_file import read_file_chunks
+from fedlap.operations.backups.backup_files import (
+    free_space,
+    iterate_blobs,
+    open_blobs,
+    read_saved_record,
+    replace_record,
+)
 from fedlap.operations.backups.backup_source import BackupSource
+from fedlap.operations.backups.damaged_jobs import remove_damaged_blobs
 from fedlap.operations.cluster.provisioning import is_cluster_directory, load_topology
 from fedlap.protocol.accountability import Actor, AuditEntry
-from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
+from fedlap.protocol.errors import (
+    ConflictError,
+    FedlapError,
+    IntegrityError,
+    InvalidInputError,
+    NotFoundError,
+)
+from fedlap.protocol.log import Log
 from fedlap.replication import state_files
 from fedlap.replication.lineage import contains_record, create_restored_lineage, list_origins
 from fedlap.replication.messages import EMPTY_RECORD, Record
-from fedlap.replication.storage.blob_graph import Links
 from fedlap.replication.storage.owned_blobs import OwnedBlobStore
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.node import lock_data_directory
@@ -40,20 +53,47 @@ _LOCK_FILE_NAME = ".lock"
 _CURSOR_FILE_NAME = ".last-verified"
 _SCRUB_SECONDS = 1.0
 
-logger = logging.getLogger(__name__)
+
+class DamagedBackupError(IntegrityError):
+    """A restore has written `state`, which lacks what the backup's damaged blobs held."""
+
+    def __init__(self, damage: str, state: ServiceState, data_directory: Path) -> None:
+        super().__init__(
+            f"{damage}. The rest is restored. To use another backup, move {data_directory} away first"
+        )
+        self.state = state
+
+
+class _Copy(NamedTuple):
+    state: ServiceState
+    record: Record
+    errors: list[FedlapError]
+    """One for each blob that is missing or damaged in the source."""
+    losses: list[str]
+
+    def describe_errors(self) -> str:
+        others = f", like {len(self.errors) - 1} more" if len(self.errors) > 1 else ""
+        return f"{self.errors[0]}{others}: {'; '.join(self.losses)}"
+
+    def raise_errors(self, outcome: str) -> None:
+        if self.errors:
+            raise type(self.errors[0])(f"{self.describe_errors()}. {outcome}")
 
 
 def create_backup(
     node_directory: Path,
     backup_directory: Path,
     *,
+    is_offline: bool = False,
     includes_unconfirmed: bool = False,
     verifies_all: bool = False,
 ) -> ServiceState:
     """Create or update a backup, and return its state. An interrupted update keeps the previous backup.
 
-    Raise ConflictError after saving it if another coordinator has committed more. `includes_unconfirmed`
-    saves the latest record of a coordinator that survives alone, even if no majority may have accepted it.
+    Raise ConflictError after saving it if another coordinator has committed more, or if no majority answers.
+    `is_offline` states that the others are stopped or lost. So does `includes_unconfirmed`, which saves the
+    latest record even if no majority may have accepted it. A damaged blob of the coordinator raises an error
+    after the rest is saved, unless that would replace a saved job or version.
     Without `verifies_all`, the blobs that were saved before are verified for only a second, in rotation.
     """
     config = _load_coordinator_config(node_directory)
@@ -64,49 +104,63 @@ def create_backup(
         while True:
             record = source.read_record()
             try:
-                _check_succession(record, config.data_directory, backup_directory)
-                state, ended_record, live_blobs = _copy_ended_state(
+                saved = _check_succession(record, config.data_directory, backup_directory)
+                free_space(backup_directory, saved, record, open_blobs(config.data_directory))
+                copy = _copy_ended_state(
                     record,
                     config.data_directory,
                     backup_directory,
                     math.inf if verifies_all else _SCRUB_SECONDS,
                 )
-                break
+                errors = [error for error in copy.errors if isinstance(error, NotFoundError)]
             except NotFoundError as error:
-                # A later record may have expired the job that references the blob.
                 if str(error) in missing_blob_errors:
                     raise
-                missing_blob_errors.add(str(error))
-        _replace_record(
-            backup_directory, replace(ended_record, lineage=record.lineage, terms=record.terms), live_blobs
-        )
+                errors = [error]
+            # A later record may have expired the job that references a missing blob.
+            if missing_blob_errors.issuperset(map(str, errors)):
+                break
+            missing_blob_errors.update(map(str, errors))
+        if copy.errors and not (saved and _includes_jobs(replace(copy.state, ended_job_ids=Log()), saved)):
+            copy.raise_errors(
+                f"{backup_directory} is left unchanged. Back up another coordinator, or into a new directory"
+            )
+        replace_record(backup_directory, replace(copy.record, lineage=record.lineage, terms=record.terms))
     if peer_id := source.find_later_peer(record):
         raise ConflictError(
             f"the backup is outdated: {config.node_id} lacks changes that {peer_id} has committed. "
             "Back up another coordinator, and see `fedlap cluster status`"
         )
-    source.warn_if_unconfirmed(record)
-    return state
+    copy.raise_errors("The rest is saved. Back up another coordinator to complete it")
+    if not (is_offline or includes_unconfirmed or source.has_majority(record)):
+        raise ConflictError(
+            f"the backup is saved, but may lack later versions: too few peers of {config.node_id} answer "
+            "with its history. See `fedlap cluster status`. If the others are stopped or lost, add --offline"
+        )
+    return copy.state
 
 
 def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState:
-    """Fill the empty data directory of a stopped coordinator, and return the restored state."""
+    """Fill the empty data directory of a stopped coordinator, and return the restored state.
+
+    A damaged blob of the backup raises an error after the rest is restored.
+    """
     config = _load_coordinator_config(node_directory)
     with _wait_for_backup(backup_directory):
-        backup = state_files.read_record(backup_directory)
+        backup = read_saved_record(backup_directory)
         if not backup.payload:
             raise NotFoundError(f"{backup_directory} holds no service state")
         with lock_data_directory(config):
             if state_files.read_record(config.data_directory) != EMPTY_RECORD:
                 raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
-            state, record, _ = _copy_ended_state(
-                backup, backup_directory, config.data_directory, math.inf, config
-            )
+            copy = _copy_ended_state(backup, backup_directory, config.data_directory, math.inf, config)
             state_files.write_record(
                 config.data_directory,
-                replace(record, lineage=create_restored_lineage(backup), terms=backup.terms),
+                replace(copy.record, lineage=create_restored_lineage(backup), terms=backup.terms),
             )
-    return state
+    if copy.errors:
+        raise DamagedBackupError(copy.describe_errors(), copy.state, config.data_directory)
+    return copy.state
 
 
 def format_jobs(state: ServiceState) -> str:
@@ -146,57 +200,20 @@ def _wait_for_backup(directory: Path) -> Iterator[None]:
         yield
 
 
-def _replace_record(backup_directory: Path, record: Record, live_blobs: set[str]) -> None:
-    """Write `record`, and delete the other blobs of the previous record and of interrupted updates."""
-    store = OwnedBlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
-    previous_blobs = set(store.write_times)
-    with contextlib.suppress(IntegrityError, NotFoundError):
-        for digest in _iterate_blobs(state_files.read_record(backup_directory), store.read_blob):
-            previous_blobs.add(digest)
-            if digest not in live_blobs:
-                store.adopt_blobs({digest})
-    state_files.write_record(backup_directory, record)
-    for digest in previous_blobs - live_blobs:
-        store.delete_owned_blob(digest)
-    store.delete_markers()
-    if foreign_count := len(store.list_digests() - live_blobs):
-        logger.warning(
-            "%s has %d blobs that its record never referenced. They may belong to another backup, so they "
-            "are kept",
-            backup_directory,
-            foreign_count,
-        )
-
-
-def _iterate_blobs(record: Record, read_index: Callable[[str], bytes]) -> Iterator[str]:
-    """Yield each blob of `record` once. An index blob is read after it has been yielded."""
-    seen_blobs: set[str] = set()
-    pending_links = [record.links]
-    while pending_links:
-        links = pending_links.pop()
-        new_blobs = {*links.indexes, *links.blobs} - seen_blobs
-        seen_blobs |= new_blobs
-        yield from new_blobs
-        pending_links += (decode_message(read_index(digest), Links) for digest in links.indexes)
-
-
-def _open_blobs(directory: Path) -> BlobStore:
-    return BlobStore(directory / state_files.BLOB_DIRECTORY_NAME, is_read_only=True)
-
-
-def _check_succession(record: Record, source_directory: Path, backup_directory: Path) -> None:
-    """Raise ConflictError unless the history of `record` includes the existing backup."""
-    backup = state_files.read_record(backup_directory)
+def _check_succession(record: Record, source_directory: Path, backup_directory: Path) -> ServiceState | None:
+    """Return the backup's state, or None if corrupt. Raise ConflictError unless `record` includes it."""
+    backup, saved = read_saved_record(backup_directory), None
     if not backup.payload:
-        return
+        return ServiceState()
     is_included, lineage_id = contains_record(record, backup), list_origins(backup)[-1].lineage_id
     if not is_included and lineage_id == record.lineage.id:
         raise ConflictError(f"{backup_directory} holds a later record than {source_directory}")
     if is_included:
         # A lineage shows neither a disk that was rolled back, nor which cluster of an earlier release it is.
-        state = read_state(record, _open_blobs(source_directory))
+        state = read_state(record, open_blobs(source_directory))
         try:
-            is_included = _includes_jobs(state, read_state(backup, _open_blobs(backup_directory)))
+            saved = read_state(backup, open_blobs(backup_directory))
+            is_included = _includes_jobs(state, saved)
         except (IntegrityError, NotFoundError) as error:
             # The update repairs a backup whose own state is corrupt. After a read error it may be intact.
             if isinstance(error.__cause__, OSError):
@@ -209,6 +226,7 @@ def _check_succession(record: Record, source_directory: Path, backup_directory: 
             f"{backup_directory} holds a history that {source_directory} lacks, and is left unchanged. "
             "If the coordinators have lost their data, restore it. Otherwise back up into a new directory"
         )
+    return saved
 
 
 def _includes_jobs(state: ServiceState, saved: ServiceState) -> bool:
@@ -228,9 +246,9 @@ def _copy_ended_state(
     target_directory: Path,
     scrub_seconds: float,
     restored_node: NodeConfig | None = None,
-) -> tuple[ServiceState, Record, set[str]]:
-    """Cancel the jobs of `record` and copy their blobs. Return the state, its record and its blobs."""
-    source = _open_blobs(source_directory)
+) -> _Copy:
+    """Cancel the jobs of `record` and copy their blobs. The result references no damaged one."""
+    source = open_blobs(source_directory)
     target = OwnedBlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
     try:
         # The CDN's key would open later versions to the backup's readers. A restore would undo its rotation.
@@ -253,23 +271,37 @@ def _copy_ended_state(
         )
     record = create_record(record.position, state, target, source.has_blob)
 
+    errors: dict[str, FedlapError] = {}
+
     def copy_index(digest: str) -> bytes:
         _copy_blob(digest, source, target)
         return target.read_blob(digest)
 
-    saved_blobs, live_blobs = target.list_digests(), set(_iterate_blobs(record, copy_index))
+    def copy_content(digest: str) -> None:
+        try:
+            _copy_blob(digest, source, target)
+        except (IntegrityError, NotFoundError) as error:
+            errors[digest] = error
+
+    saved_blobs, live_blobs = target.list_digests(), set(iterate_blobs(record, copy_index))
     for digest in live_blobs - saved_blobs:
-        _copy_blob(digest, source, target)
-    _scrub_blobs(sorted(live_blobs & saved_blobs), source, target, scrub_seconds)
-    return state, record, live_blobs
+        copy_content(digest)
+    _scrub_blobs(sorted(live_blobs & saved_blobs), copy_content, target_directory, scrub_seconds)
+    losses: list[str] = []
+    if errors:
+        state, losses = remove_damaged_blobs(state, errors.keys(), target)
+        record = create_record(record.position, state, target, target.verify_blob)
+    return _Copy(state, record, list(errors.values()), losses)
 
 
-def _scrub_blobs(digests: list[str], source: BlobStore, target: BlobStore, max_seconds: float) -> None:
+def _scrub_blobs(
+    digests: list[str], repair_blob: Callable[[str], None], directory: Path, max_seconds: float
+) -> None:
     """Verify and repair the sorted `digests` for `max_seconds`, from where the previous call stopped."""
-    cursor_path, end_time = target.directory.parent / _CURSOR_FILE_NAME, time.monotonic() + max_seconds
+    cursor_path, end_time = directory / _CURSOR_FILE_NAME, time.monotonic() + max_seconds
     start = bisect.bisect(digests, cursor_path.read_text("latin-1")) if cursor_path.exists() else 0
     for digest in digests[start:] + digests[:start]:
-        _copy_blob(digest, source, target)
+        repair_blob(digest)
         if time.monotonic() > end_time:
             cursor_path.write_text(digest)
             return

@@ -49,7 +49,7 @@ class BackupSource:
             return latest
         latest, committed = self._read_files()
         self._require_state(latest)
-        if not self._has_serving_peer(latest):
+        if not self._count_serving_peers(latest):
             return self._choose_survivor_record(latest, committed)
         start_time = time.monotonic()
         while self._config.node_id in self._states:
@@ -75,15 +75,12 @@ class BackupSource:
                 return node_id
         return None
 
-    def warn_if_unconfirmed(self, record: Record) -> None:
-        if self._membership.peer_ids and not self._has_serving_peer(record):
-            logger.warning(
-                "warning: no peer of %s serves its history, so the backup may lack later versions",
-                self._config.node_id,
-            )
+    def has_majority(self, record: Record) -> bool:
+        """Return whether the peers that have answered complete a majority, which every commit reaches."""
+        return self._count_serving_peers(record) + 1 >= self._membership.majority_count
 
-    def _has_serving_peer(self, record: Record) -> bool:
-        return any(
+    def _count_serving_peers(self, record: Record) -> int:
+        return sum(
             state.is_recovered and state.lineage_id == record.lineage.id
             for node_id, state in self._states.items()
             if node_id != self._config.node_id
