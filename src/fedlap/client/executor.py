@@ -200,6 +200,7 @@ class Executor:
             get_stop_time=lambda: self.training_stop_time,
             report_progress=report_progress,
             reference_blocks=operation.reference_blocks,
+            block_digests=operation.block_digests,
         )
         result = await self._learner.train_round(plan)
         return result, progress

@@ -257,6 +257,9 @@ class RoundPlan:
     reference_blocks: Mapping[int, str] | None = None
     """Unless None, the round starts with a paired evaluation of base_version and a reference version, which
     has these digests in the blocks that differ."""
+    block_digests: tuple[str, ...] | None = None
+    """Those of base_version. A round has a result only if it used them, or the previous round's provisional
+    block. None stands for the digests that were written last."""
 
 
 class LossPair(NamedTuple):

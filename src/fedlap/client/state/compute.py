@@ -71,7 +71,8 @@ class ComputePath:
             self._tainted_rounds -= {assignment.round}
             self._preparing_round, self.step_count = None, 0
             self.record_checksum(assignment.block, None)
-            self.operation = create_round(assignment, self._round_started_at)
+            self.operation = training = create_round(assignment, self._round_started_at)
+            training.block_digests = self._chain.manifests[version].blocks
 
     def use_idle_time(self, version: int | None) -> None:
         """Bring the trainer to `version`, the installed one if it is usable."""

@@ -169,7 +169,8 @@ class TrainRound(Operation):
     scheme: AggregationScheme
     metadata: UpdateMetadata
     reference_blocks: dict[int, str] | None = None
-    """See RoundPlan."""
+    block_digests: tuple[str, ...] | None = None
+    """For both, see RoundPlan."""
 
 
 class CollectRound(Operation):
