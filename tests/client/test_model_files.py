@@ -163,3 +163,51 @@ def test_block_whose_trained_values_do_not_fit_the_base_is_downloaded_in_full(ca
     assert not driver.list_started(ops.TrainRound) and "does not fit its base" in caplog.text
     driver.complete(fetch)
     assert driver.list_running(ops.TrainRound)
+
+
+def start_stale_resync():
+    """Return a client at version 4 that downloads the trained values of block 1."""
+    driver = Driver(chain := create_sparse_chain(20), 4, enrolment=ENROLMENT)
+    driver.blobs |= set(chain.manifests[0].blocks)
+    driver.record = replace(
+        driver.record, descriptor_digest=chain.descriptor_digest, stale_blocks=frozenset([1])
+    )
+    driver.manual_types += (ops.FetchBlob, ops.DeleteCorruptBlobs)
+    driver.start().announce(4)
+    return driver
+
+
+def fail_download(driver, corrupt_digests=()):
+    driver.end(ops.FetchBlob, error=IntegrityError("another digest"))
+    driver.end(ops.DeleteCorruptBlobs, list(corrupt_digests))
+
+
+@pytest.mark.xfail(strict=True, reason="a resync does not end on a damaged base")
+def test_corrupt_source_in_a_resync_verifies_the_whole_store():
+    """The store deletes a base only together with its trained values."""
+    driver = start_stale_resync()
+    fail_download(driver, [driver.get_running(ops.FetchBlob).download.source_digest])
+    assert set(driver.get_running(ops.DeleteCorruptBlobs).digests) == driver.blobs
+
+
+@pytest.mark.xfail(strict=True, reason="a resync does not end on a damaged base")
+def test_mismatches_of_a_block_add_up_across_versions():
+    driver = start_stale_resync()
+    for version in (8, 12):
+        while (fetch := driver.get_running(ops.FetchBlob)).download.block != 1:
+            driver.complete(fetch)
+        driver.announce(version)
+        fail_download(driver)
+        while driver.list_running(ops.Sleep):
+            driver.end(ops.Sleep)
+    while (fetch := driver.get_running(ops.FetchBlob)).download.block != 1:
+        driver.complete(fetch)
+    assert fetch.download.kind == "full"
+
+
+@pytest.mark.xfail(strict=True, reason="a resync does not end on a damaged base")
+def test_resync_of_an_unchanged_block_finds_a_corrupt_trained_value(files):
+    index = get_trained_values(COUNT, 8).gather(np.arange(COUNT, dtype=np.uint32))[0]
+    np.memmap(files.blobs.get_path(compute_digest(BASE.data)), np.uint16, "r+")[index] ^= 1
+    with pytest.raises(IntegrityError):
+        add_revision(files, BASE, BASE, 8)

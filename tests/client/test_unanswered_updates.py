@@ -1,0 +1,117 @@
+"""A stale update is followed by a resync before the next round, whether or not its answer arrives."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.client import events
+from fedlap.client.state import operations as ops
+from fedlap.protocol.device_messages import UploadReply
+from fedlap.protocol.errors import UnavailableError
+from tests.client.machine import AGGREGATORS, Driver, create_chain
+from tests.client.test_concurrent_jobs import confirm_receipt, invite_client
+
+pytestmark = pytest.mark.xfail(strict=True, reason="a committed round's update is dropped without its answer")
+
+CHAIN = create_chain(12)
+TIMEOUT = UnavailableError("the upload made no progress")
+
+
+@pytest.fixture
+def driver():
+    """A client whose update of round 5 is in flight."""
+    driver = Driver(CHAIN, installed_version=4).start()
+    driver.late_status = None
+    driver.announce(4, {5: None})
+    driver.train_round()
+    driver.history = []
+    return driver
+
+
+def assert_next_round_starts(driver, is_resynced):
+    *resyncs, start = driver.list_actions(events.ResyncFinished | events.TrainingStarted)
+    assert [item.blocks for item in resyncs] == [(CHAIN.descriptor.get_block(5),)] * is_resynced
+    assert start.round == 7 and not driver.updates
+    assert not driver.record.stale_blocks and not driver.record.unanswered_rounds
+
+
+def answer_query(driver, status):
+    assert not driver.list_started(ops.TrainRound) and not driver.get_running(ops.SendUpdate).ranges
+    driver.end(ops.SendUpdate, UploadReply(status, "i0"))
+
+
+@pytest.mark.parametrize("status", ["counted", "round_closed", "stale"])
+def test_answer_that_follows_the_commit_decides(driver, status):
+    request = driver.get_running(ops.SendUpdate)
+    driver.announce(5, {7: None})
+    assert driver.get_running(ops.SendUpdate) is request and not driver.list_started(ops.TrainRound)
+    driver.end(ops.SendUpdate, UploadReply(status, "i0"))
+    assert_next_round_starts(driver, status == "stale")
+
+
+@pytest.mark.parametrize("status", ["counted", "stale", "round_closed", "partial"])
+def test_overdue_answer_is_replaced_by_a_query(driver, status):
+    driver.announce(5, {7: None})
+    driver.now += 60
+    driver.announce(5, {7: None})
+    answer_query(driver, status)
+    assert_next_round_starts(driver, status != "counted")
+
+
+def test_update_whose_outcome_is_unavailable_counts_as_stale(driver):
+    driver.announce(5, {7: None})
+    for _ in range(2):
+        driver.end(ops.SendUpdate, error=TIMEOUT)
+    assert_next_round_starts(driver, True)
+
+
+@pytest.mark.parametrize("status", ["counted", "stale"])
+def test_receipt_does_not_settle_an_earlier_request_that_may_still_arrive(driver, status):
+    driver.end(ops.SendUpdate, error=TIMEOUT)
+    confirm_receipt(driver)
+    driver.announce(5, {7: None})
+    answer_query(driver, status)
+    assert_next_round_starts(driver, status == "stale")
+
+
+def test_receipt_of_an_aggregator_that_the_commit_omits_is_not_trusted(driver):
+    confirm_receipt(driver)
+    driver.announce(5, {7: None}, aggregators=tuple(replace(item, incarnation="new") for item in AGGREGATORS))
+    answer_query(driver, "stale")
+    assert_next_round_starts(driver, True)
+
+
+def test_received_update_costs_no_further_request(driver):
+    confirm_receipt(driver)
+    driver.announce(5, {7: None})
+    assert not driver.list_started(ops.SendUpdate)
+    assert_next_round_starts(driver, False)
+
+
+@pytest.mark.parametrize("status", ["counted", "stale", None], ids=["counted", "stale", "lost_file"])
+@pytest.mark.parametrize("interruption", ["kill", "unplugging", "other_job"])
+def test_interrupted_upload_is_settled_before_the_next_round(driver, interruption, status):
+    if interruption == "unplugging":
+        driver.feed(ops.AvailabilityChanged(False))
+        driver.uninvite()
+        driver.feed(ops.AvailabilityChanged(True))
+    else:
+        driver.start()
+    if interruption == "other_job":
+        invite_client(driver, create_chain(0, job_id="second"))
+        driver.start()
+    if status is None:
+        driver.updates.clear()
+    invite_client(driver, create_chain(5), {7: None})
+    if status is not None:
+        answer_query(driver, status)
+    assert_next_round_starts(driver, status != "counted")
+
+
+def test_no_byte_is_sent_before_the_round_is_in_the_durable_record(driver):
+    confirm_receipt(driver)
+    driver.announce(5, {7: None})
+    driver.manual_types += (ops.SaveRecord,)
+    driver.train_round()
+    assert not driver.list_running(ops.SendUpdate)
+    driver.complete(driver.get_running(ops.SaveRecord))
+    assert driver.record.unanswered_rounds == {7} and driver.list_running(ops.SendUpdate)
