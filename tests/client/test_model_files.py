@@ -182,7 +182,6 @@ def fail_download(driver, corrupt_digests=()):
     driver.end(ops.DeleteCorruptBlobs, list(corrupt_digests))
 
 
-@pytest.mark.xfail(strict=True, reason="a resync does not end on a damaged base")
 def test_corrupt_source_in_a_resync_verifies_the_whole_store():
     """The store deletes a base only together with its trained values."""
     driver = start_stale_resync()
@@ -190,7 +189,6 @@ def test_corrupt_source_in_a_resync_verifies_the_whole_store():
     assert set(driver.get_running(ops.DeleteCorruptBlobs).digests) == driver.blobs
 
 
-@pytest.mark.xfail(strict=True, reason="a resync does not end on a damaged base")
 def test_mismatches_of_a_block_add_up_across_versions():
     driver = start_stale_resync()
     for version in (8, 12):
@@ -205,7 +203,6 @@ def test_mismatches_of_a_block_add_up_across_versions():
     assert fetch.download.kind == "full"
 
 
-@pytest.mark.xfail(strict=True, reason="a resync does not end on a damaged base")
 def test_resync_of_an_unchanged_block_finds_a_corrupt_trained_value(files):
     index = get_trained_values(COUNT, 8).gather(np.arange(COUNT, dtype=np.uint32))[0]
     np.memmap(files.blobs.get_path(compute_digest(BASE.data)), np.uint16, "r+")[index] ^= 1

@@ -1,6 +1,7 @@
 """The download path: catch-up, resync, install and the collection of superseded blobs."""
 
 import logging
+from collections import Counter
 from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
@@ -33,6 +34,8 @@ from fedlap.runtime.retry import Backoff
 logger = logging.getLogger(__name__)
 
 _MAX_TIMEOUT_FACTOR = 8
+# After this many wrong checksums of its trained values on a stored base, a block is downloaded in full.
+_MAX_MISMATCH_COUNT = 2
 
 
 @dataclass(slots=True)
@@ -69,9 +72,10 @@ class ModelSync:
         """It exceeds the chain's latest version until lost manifests are fetched again."""
         self.stale_blocks = frozenset(stale_blocks)
         """Blocks whose trained values must all be downloaded again."""
-        self._mismatched_blocks: frozenset[int] = frozenset()
-        """Their trained values and an intact base have repeatedly given a wrong checksum."""
-        self._mismatched_download: Download | None = None
+        self._mismatch_counts = Counter[int]()
+        """By block, the failed downloads of its trained values since its last successful download."""
+        self._verification: DeleteCorruptBlobs | None = None
+        """The last one of the whole store."""
         self._chain = stored_job.chain
         self._reference_operation: Operation | None = None
         """The last download of a reference, or wait for its retry. Any other work cancels it."""
@@ -102,7 +106,8 @@ class ModelSync:
         )
 
     def list_plans(self, target: SyncTarget, stored: Set[str]) -> list[BlockPlan]:
-        plans = plan_catch_up(self._chain, target.version, stored, self.stale_blocks, self._mismatched_blocks)
+        mismatched = {block for block, count in self._mismatch_counts.items() if count >= _MAX_MISMATCH_COUNT}
+        plans = plan_catch_up(self._chain, target.version, stored, self.stale_blocks, mismatched)
         return [plan for plan in plans if plan.download.block != target.deferred_block]
 
     def evict_blobs(self, stored: Set[str]) -> Set[str]:
@@ -176,9 +181,9 @@ class ModelSync:
         result = ended.get_result()
         match operation:
             case FetchBlob(download=download):
-                self._failure_count, self._has_garbage, self._mismatched_download = 0, True, None
+                self._failure_count, self._has_garbage = 0, True
                 self._backoff.reset()
-                self._mismatched_blocks -= {download.block}
+                del self._mismatch_counts[download.block]
                 if self._resync and self._is_block_replaced(download):
                     self.stale_blocks -= {download.block}
                     self._resync.replaced_blocks.add(download.block)
@@ -192,7 +197,11 @@ class ModelSync:
                 corrupt_blocks = {block for block, digest in revisions if digest in result}
                 if self._resync is None:
                     return corrupt_blocks
-                self._resync.is_verification_pending = False
+                if operation is self._verification:
+                    self._resync.is_verification_pending = False
+                elif result:
+                    # The store deletes a corrupt base only together with all trained values on it.
+                    self._resync.is_verification_pending = True
                 self.stale_blocks |= corrupt_blocks
         return set()
 
@@ -206,7 +215,8 @@ class ModelSync:
         self, target: SyncTarget, stored: Set[str], pinned_digests: Collection[str], contributed_rounds: int
     ) -> Operation | None:
         if self._resync and self._resync.is_verification_pending:
-            return DeleteCorruptBlobs(tuple(sorted(stored)))
+            self._verification = DeleteCorruptBlobs(tuple(sorted(stored)))
+            return self._verification
         # A client that is slower than the rounds would never install the moving target.
         for version in () if self.stale_blocks else (0, self._fetched_version, target.version):
             if version > self.installed_version and has_version(self._chain, version, stored):
@@ -291,11 +301,9 @@ class ModelSync:
             self._retry_delay_seconds = self._backoff.compute_delay(retry_after_seconds)
         if isinstance(error, IntegrityError) and (source := fetch.download.source_digest):
             self.operation = DeleteCorruptBlobs((source,))
-            if fetch.download.kind == "stripes" and fetch.download == self._mismatched_download:
-                logger.warning(
-                    "block %d does not fit its base, and is downloaded in full: %s",
-                    fetch.download.block,
-                    error,
-                )
-                self._mismatched_blocks |= {fetch.download.block}
-            self._mismatched_download = fetch.download
+            if fetch.download.kind == "stripes":
+                self._mismatch_counts[block := fetch.download.block] += 1
+                if self._mismatch_counts[block] == _MAX_MISMATCH_COUNT:
+                    logger.warning(
+                        "block %d does not fit its base, and is downloaded in full: %s", block, error
+                    )

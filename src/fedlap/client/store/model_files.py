@@ -134,6 +134,8 @@ class ModelFiles:
         path = self._values.get_path(self._values.write_chunks(_iterate_values_file(header, decoder, chunks)))
         if download.digest in self.digests - self._entries.keys():
             path.unlink()  # The resync of a block that no round has changed.
+            if not self.verify_blob(download.digest):
+                raise IntegrityError(f"the stored copy of block {download.digest} is corrupt")
         else:
             self._publish_blob(download.digest, (path, header))
 
