@@ -103,6 +103,7 @@ class KeyHolders:
     def __init__(self, executor, policy, record):
         self.record, self.policy, self.authority = record, policy, create_authority()
         self._executor, self.task = executor, None
+        self.terms, self.get_time = (), time.time
 
     async def restart(self):
         """Replace the leader with one that knows only the record."""
@@ -123,7 +124,7 @@ class KeyHolders:
             IDENTITY_KEY,
             policy,
             lambda: api.EnrolledCount(0),
-            time.time,
+            lambda: self.get_time(),
         )
         await self.leader.store.start_term()
         self._verifier = verifier

@@ -1,0 +1,190 @@
+"""No client's cost exceeds a statement of epsilon, whatever the policy and the key holders' disks do."""
+
+import contextlib
+import random
+from datetime import date
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregation.sizing.planning import describe_privacy
+from fedlap.coordinator.api.budgets import fetch_budgets
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.privacy import PrivacyPolicy
+from tests.coordinator.statement_history import ROUND_COUNT, create_monthly_policy, run_history
+
+TOTAL_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon=8.0)
+OPEN_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf", allow_plain_updates=True)
+MONTHLY_POLICY = create_monthly_policy(TOTAL_POLICY)
+JANUARY, FEBRUARY = ("2027-01",), ("2027-02",)
+STEP_COUNT = 30
+
+
+async def change_policy(history, generator):
+    previous, length = history.holders.policy, generator.choice([None, "month", "month", "quarter"])
+    # The clock of the machine that sets the period may be months behind.
+    start = previous.budget_start or date(2027, generator.choice([1, history.month]), 1)
+    epsilon = generator.choice([4.0, 8.0, 8.0])
+    policy = replace(
+        TOTAL_POLICY,
+        max_epsilon=epsilon,
+        max_total_epsilon=generator.choice([None, 2 * epsilon]),
+        budget_period=length,
+        budget_start=length and start,
+    )
+    await history.set_policy(OPEN_POLICY if generator.random() < 0.1 else policy)
+
+
+async def submit_job(history, generator):
+    policy, settings = history.holders.policy, {"fleet_size": generator.choice([2, 4])}
+    if policy.budget_period:
+        names = {"month": [f"2027-0{month}" for month in range(1, 5)], "quarter": ["2027-Q1", "2027-Q2"]}
+        count = generator.choice([1, 1, 2])
+        settings["periods"] = tuple(generator.sample([*names[policy.budget_period], "undated"], count))
+    if policy == OPEN_POLICY and generator.random() < 0.5:
+        settings["secure_aggregation"] = False
+    else:
+        settings["privacy_epsilon"] = generator.choice([None, None, 1.0, 4.0])
+    origin = generator.choice([None, *2 * history.list_jobs(has_ended=True)[-1:]])
+    if settings.get("privacy_epsilon") == 1.0:
+        origin, settings = None, settings | {"kind": "evaluation", "rounds": 1, "overlap": False}
+    with contextlib.suppress(InvalidInputError):  # Too little budget is left.
+        job = await history.submit_job(origin, generator.random() < 0.1, **settings)
+        await history.run_rounds(job, choose_clients(generator), generator.choice([0, 2, *3 * [ROUND_COUNT]]))
+        if generator.random() < 0.7:
+            await history.end_job(job)
+
+
+def choose_clients(generator):
+    return generator.choice([(0, 1), (0, 1), (0, 1), (2, 3)])
+
+
+async def apply_random_step(history, generator):
+    weights = {
+        "submit": 10,
+        "run": 4,
+        "end": 2,
+        "policy": 3,
+        "month": 1,
+        "expire": 1,
+        "loss": 0.6,
+        "merge": 1,
+    }
+    running_jobs, ended_jobs = history.list_jobs(has_ended=False), history.list_jobs(has_ended=True)
+    match generator.choices(list(weights), list(weights.values()))[0]:
+        case "submit":
+            await submit_job(history, generator)
+        case "run" if running_jobs:
+            await history.run_rounds(generator.choice(running_jobs), choose_clients(generator))
+        case "end" if running_jobs:
+            await history.end_job(generator.choice(running_jobs))
+        case "policy":
+            await change_policy(history, generator)
+        case "month":
+            history.month = min(history.month + 1, 6)
+        case "expire" if ended_jobs:
+            history.expire_job(generator.choice(ended_jobs))
+        case "loss":
+            await history.restart_empty()
+        case "merge" if history.former_directories:
+            await history.merge_directory(generator.choice(history.former_directories))
+
+
+@pytest.mark.parametrize("first_seed", range(0, 40, 10))
+@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
+async def test_no_cost_exceeds_a_statement_in_random_histories(tmp_path, first_seed):
+    tight_kinds = set()
+    for seed in range(first_seed, first_seed + 10):
+        generator = random.Random(seed)
+        async with run_history(MONTHLY_POLICY, tmp_path / str(seed)) as history:
+            await change_policy(history, generator)
+            for _ in range(STEP_COUNT):
+                await apply_random_step(history, generator)
+                tight_kinds |= await history.check_statements()
+    assert tight_kinds == {"job", "continuation", "cumulative", "budget show"}
+
+
+@pytest.mark.parametrize("periods", [(), ("2027-Q1",)])
+@pytest.mark.parametrize(
+    "month_count",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, reason="the statement comes from the policy at the submission"
+            ),
+        ),
+    ],
+)
+async def test_continuation_has_an_epsilon_only_if_its_origins_fit_a_longer_period(
+    tmp_path, periods, month_count
+):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        job = await history.run_job(periods=JANUARY)
+        if month_count == 2:
+            job = await history.run_job(job, periods=FEBRUARY)
+        await history.set_policy(
+            replace(MONTHLY_POLICY, budget_period="quarter") if periods else TOTAL_POLICY
+        )
+        job = await history.run_job(job, (2, 3), periods=periods, fleet_size=4)
+        await history.check_statements()
+    assert ("together with the jobs that it continues" in describe_privacy(job.descriptor)) == (
+        month_count == 1
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
+async def test_job_keeps_the_total_limit_of_its_statement_when_the_policy_raises_it(tmp_path):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        await history.run_job(periods=JANUARY, privacy_epsilon=6.0)
+        job = await history.submit_job(periods=JANUARY, fleet_size=8)
+        await history.set_policy(replace(MONTHLY_POLICY, max_total_epsilon=16.0))
+        assert await history.run_rounds(job) < ROUND_COUNT
+        assert "cumulative" in await history.check_statements()
+    assert "epsilon is at most 8." in describe_privacy(job.descriptor)
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
+async def test_no_cumulative_bound_follows_a_job_without_noise(tmp_path, is_masked, is_expired):
+    async with run_history(OPEN_POLICY, tmp_path) as history:
+        job = await history.run_job(secure_aggregation=is_masked)
+        if is_expired:
+            history.expire_job(job)
+        await history.set_policy(MONTHLY_POLICY)
+        job = await history.run_job(periods=("undated",))
+        assert "No bound over all periods is known" in describe_privacy(job.descriptor)
+        assert "No bound over all jobs is known" in (await fetch_budgets(history)).describe_limits()
+
+
+@pytest.mark.parametrize(("is_merged", "is_expired"), [(False, False), (True, False), (True, True)])
+@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
+async def test_cumulative_bound_covers_the_jobs_of_a_former_directory(tmp_path, is_merged, is_expired):
+    async with run_history(TOTAL_POLICY, tmp_path) as history:
+        job = await history.run_job()
+        await history.restart_empty()
+        if is_merged:
+            await history.merge_directory(history.former_directories[0])
+        if is_expired:
+            history.expire_job(job)
+        await history.set_policy(replace(MONTHLY_POLICY, max_epsilon=4.0))
+        for epsilon in (1.0, 4.0):
+            job = await history.run_job(periods=FEBRUARY, privacy_epsilon=epsilon)
+        await history.check_statements()
+    assert "epsilon is at most 9.4." in describe_privacy(job.descriptor)
+
+
+@pytest.mark.xfail(strict=True, reason="budget_start comes from one clock")
+async def test_slow_clock_of_the_policy_s_author_gives_no_chat_a_second_budget(tmp_path):
+    async with run_history(TOTAL_POLICY, tmp_path) as history:
+        history.month = 2
+        await history.run_job()
+        await history.restart_empty()
+        await history.merge_directory(history.former_directories[0])
+        await history.set_policy(MONTHLY_POLICY)
+        with pytest.raises(InvalidInputError, match="or name later periods"):
+            await history.submit_job(periods=FEBRUARY)
+        assert await history.run_rounds(await history.submit_job(periods=FEBRUARY, fleet_size=4)) == 0
+        assert await history.run_rounds(await history.submit_job(periods=("2027-03",))) == ROUND_COUNT
