@@ -23,7 +23,7 @@ from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
-from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.privacy import BudgetReport, PrivacyPolicy
@@ -48,6 +48,7 @@ class Planner:
         self.blobs = SimpleNamespace(load_descriptors=self._load_descriptors)
         self.key_holders = SimpleNamespace(
             get_policy=lambda: holders.leader.get_policy(None),
+            list_jobs=lambda: holders.leader.list_jobs(None),
             get_costs=lambda *fields: holders.leader.get_costs(api.CostRequest(*fields)),
         )
 
@@ -93,6 +94,7 @@ class Planner:
                     job_id=job.job_id,
                     phase=phase,
                     spec=job.spec,
+                    descriptor_digest=compute_digest(encode_message(job)),
                     submitted_unix_seconds=len(others),
                 ),
             )

@@ -91,7 +91,6 @@ async def apply_random_step(history, generator):
 
 
 @pytest.mark.parametrize("first_seed", range(0, 40, 10))
-@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
 async def test_no_cost_exceeds_a_statement_in_random_histories(tmp_path, first_seed):
     tight_kinds = set()
     for seed in range(first_seed, first_seed + 10):
@@ -105,18 +104,7 @@ async def test_no_cost_exceeds_a_statement_in_random_histories(tmp_path, first_s
 
 
 @pytest.mark.parametrize("periods", [(), ("2027-Q1",)])
-@pytest.mark.parametrize(
-    "month_count",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, reason="the statement comes from the policy at the submission"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("month_count", [1, 2])
 async def test_continuation_has_an_epsilon_only_if_its_origins_fit_a_longer_period(
     tmp_path, periods, month_count
 ):
@@ -134,7 +122,6 @@ async def test_continuation_has_an_epsilon_only_if_its_origins_fit_a_longer_peri
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
 async def test_job_keeps_the_total_limit_of_its_statement_when_the_policy_raises_it(tmp_path):
     async with run_history(MONTHLY_POLICY, tmp_path) as history:
         await history.run_job(periods=JANUARY, privacy_epsilon=6.0)
@@ -147,7 +134,6 @@ async def test_job_keeps_the_total_limit_of_its_statement_when_the_policy_raises
 
 @pytest.mark.parametrize("is_expired", [False, True])
 @pytest.mark.parametrize("is_masked", [False, True])
-@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
 async def test_no_cumulative_bound_follows_a_job_without_noise(tmp_path, is_masked, is_expired):
     async with run_history(OPEN_POLICY, tmp_path) as history:
         job = await history.run_job(secure_aggregation=is_masked)
@@ -160,7 +146,6 @@ async def test_no_cumulative_bound_follows_a_job_without_noise(tmp_path, is_mask
 
 
 @pytest.mark.parametrize(("is_merged", "is_expired"), [(False, False), (True, False), (True, True)])
-@pytest.mark.xfail(strict=True, reason="the statement comes from the policy at the submission")
 async def test_cumulative_bound_covers_the_jobs_of_a_former_directory(tmp_path, is_merged, is_expired):
     async with run_history(TOTAL_POLICY, tmp_path) as history:
         job = await history.run_job()
@@ -176,7 +161,6 @@ async def test_cumulative_bound_covers_the_jobs_of_a_former_directory(tmp_path, 
     assert "epsilon is at most 9.4." in describe_privacy(job.descriptor)
 
 
-@pytest.mark.xfail(strict=True, reason="budget_start comes from one clock")
 async def test_slow_clock_of_the_policy_s_author_gives_no_chat_a_second_budget(tmp_path):
     async with run_history(TOTAL_POLICY, tmp_path) as history:
         history.month = 2

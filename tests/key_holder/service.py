@@ -125,6 +125,7 @@ class KeyHolders:
             policy,
             lambda: api.EnrolledCount(0),
             lambda: self.get_time(),
+            self.terms,
         )
         await self.leader.store.start_term()
         self._verifier = verifier

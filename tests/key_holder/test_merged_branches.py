@@ -11,10 +11,7 @@ from tests.key_holder.test_merge import merge_history, run_round, save_history, 
 
 @pytest.mark.parametrize("names", [("deposed", "latest"), ("latest", "deposed")], ids="-".join)
 @pytest.mark.parametrize("round_number", [1, 3])
-@pytest.mark.parametrize(
-    "follows_restart",
-    [pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it counts as a fork")), True],
-)
+@pytest.mark.parametrize("follows_restart", [False, True])
 async def test_release_of_a_deposed_leader_is_a_branch_only_after_a_possible_rollback(
     tmp_path, names, round_number, follows_restart
 ):
@@ -40,7 +37,6 @@ async def test_release_of_a_deposed_leader_is_a_branch_only_after_a_possible_rol
 
 
 @pytest.mark.parametrize("is_ended", [False, True])
-@pytest.mark.xfail(strict=True, reason="no entry shows its progress")
 async def test_job_without_noise_loses_its_key_if_the_merged_directory_has_run_it_further(tmp_path, is_ended):
     async with run_key_holders(DEMO_POLICY) as holders:
         await run_round(holders, 1)

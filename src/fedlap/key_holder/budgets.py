@@ -13,6 +13,7 @@ from datetime import date
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_round_cost
 from fedlap.aggregation.privacy.allowance import Allowance
@@ -30,10 +31,11 @@ from fedlap.protocol.ledger_messages import (
     Coverage,
     CoverageRequest,
     LedgerEntry,
+    RecordedJob,
     compute_entry_digest,
     hash_client_id,
 )
-from fedlap.protocol.periods import BudgetScope, Periods
+from fedlap.protocol.periods import BudgetScope, Periods, delay_budget_start
 
 # Subjects whose spending is in memory at once.
 _SUBJECTS_PER_READ = 512
@@ -88,11 +90,33 @@ class Budgets:
     """`ledger` must have loaded the root of the states that the calls receive."""
 
     def __init__(self, blobs: BlobReader, ledger: LedgerReader, budget_start: date | None = None) -> None:
-        self._budget_start = budget_start
+        self._policy_budget_start = budget_start
         self._blobs = blobs
         self._ledger = ledger
         self._rounds: dict[bytes, _LoadedRound] = {}
         """By tag key."""
+
+    @property
+    def budget_start(self) -> date | None:
+        """The policy's comes from one machine's clock, and precedes the key holders' restart."""
+        return delay_budget_start(self._policy_budget_start, [self._ledger.entry_set.budget_start])
+
+    def list_jobs(self, state: KeyHolderState) -> tuple[RecordedJob, ...]:
+        """Return every job that has a registered key or an entry in the ledger."""
+        jobs = dict(self._ledger.entry_set.jobs)
+        for job in state.jobs.values():
+            if digest := job.descriptor_digest:
+                recorded = jobs.get(digest) or RecordedJob(
+                    descriptor_digest=digest, account=job.account or "", periods=job.periods
+                )
+                jobs[digest] = replace(
+                    recorded,
+                    job_id=job.job_id,
+                    limits=job.limits,
+                    released_round=job.released_round,
+                    has_key=True,
+                )
+        return tuple(jobs.values())
 
     def discard_closed_rounds(self, state: KeyHolderState) -> None:
         self._rounds = {key: self._rounds[key] for key in state.list_tag_keys() & self._rounds.keys()}
@@ -129,7 +153,7 @@ class Budgets:
         )
         open_costs = dict(await self._load_open_costs(state.jobs.values()))
         open_costs.pop(key, None)
-        scope = BudgetScope(key.periods, self._budget_start)
+        scope = BudgetScope(key.periods, self.budget_start)
 
         def charge_subject(subject: str, spending: Spending) -> None:
             round_costs = _list_round_costs(key, spending)
@@ -140,11 +164,13 @@ class Budgets:
         await self._visit_subjects(norm_factors, open_costs, charge_subject)
         return costs
 
-    async def list_unreleased_entries(self, job: JobKeyRecord) -> list[tuple[LedgerEntry, dict[str, float]]]:
-        """Return the entries that replace the open rounds of `job`, with their costs by subject.
+    async def list_final_entries(self, job: JobKeyRecord) -> list[tuple[LedgerEntry, dict[str, float]]]:
+        """Return the entries that replace the key and the open rounds of `job`, with their costs by subject.
 
         A client also pays for an update that never arrives, so the latest cohorts pay for every open round.
         """
+        if job.descriptor_digest is None:
+            return []
         open_costs = await self._load_open_costs([job])
         costs = defaultdict(dict, {key: dict(item) for key, item in open_costs.items()})
         if descriptor := await self._find_descriptor(job):
@@ -153,16 +179,17 @@ class Budgets:
             def charge_subject(subject: str, spending: Spending) -> None:
                 for key in keys:
                     costs[key][subject] = spending.setdefault(
-                        key, _estimate_charge(descriptor, key, spending, self._budget_start)
+                        key, _estimate_charge(descriptor, key, spending, self.budget_start)
                     )
 
             subjects = await self._list_subjects(job) if keys else set()
             await self._visit_subjects(subjects, open_costs, charge_subject)
-        return [
+        unreleased = [
             (key.create_entry("unreleased", compute_entry_digest((key, sorted(item.items())))), item)
             for key, item in costs.items()
             if item
         ]
+        return [*unreleased, (job.create_end_entry(), {})]
 
     async def summarise_costs(
         self,
@@ -185,13 +212,9 @@ class Budgets:
         else:
             charges, sample_bits = await self._ledger.read_subjects(map(hash_client_id, client_ids)), 0
 
-        scope = BudgetScope(periods, self._budget_start)
-        pairs = self._ledger.entry_set.account_periods | {
-            (job.account, job.periods) for job in state.jobs.values() if job.account is not None
-        }
-        pairs = {pair for pair in pairs if account in (None, pair[0])}
-        # A job's costs count in each of its periods, so the limit of any one of them bounds the job.
-        budgets = {(max(names),) if names else key for key, names in (*pairs, (None, periods))} - {None}
+        scope = BudgetScope(periods, self.budget_start)
+        used_jobs = (job for job in self.list_jobs(state) if not job.is_unused)
+        names = {name for job in used_jobs if account in (None, job.account) for name in job.periods}
 
         def summarise_sample() -> RecordedCosts:
             spendings = self._ledger.entry_set.sum_charges(charges)
@@ -211,19 +234,14 @@ class Budgets:
                 for spending in select_sampled(subjects).values():
                     for key in keys:
                         spending.setdefault(
-                            key, _estimate_charge(descriptor, key, spending, self._budget_start)
+                            key, _estimate_charge(descriptor, key, spending, self.budget_start)
                         )
             revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
             unrevoked = [item for key, item in spendings.items() if key not in revoked_hashes]
             return RecordedCosts(
                 summarise_costs([sum_costs(item, account, scope) for item in unrevoked], 1 << sample_bits),
                 len(revoked_hashes) << sample_bits,
-                periods=tuple(sorted({name for _, names in pairs for name in names})),
-                budget_count=len(budgets),
-                max_budget_cost=state.max_budget_cost if pairs else 0.0,
-                max_cumulative_cost=max(
-                    (sum_costs(item, account) for item in spendings.values()), default=0.0
-                ),
+                periods=tuple(sorted(names)),
             )
 
         return await asyncio.to_thread(summarise_sample)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.masking.envelope import certify_envelope_key
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.privacy.accounting import compute_max_cost
+from fedlap.aggregation.privacy.bounds import compute_cost_limits
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.codec.ring import Words
 from fedlap.failpoints import reach_step
@@ -44,6 +44,7 @@ from fedlap.protocol.log import Log
 from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
+from fedlap.replication.messages import Term
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.tokens import TokenVerifier
@@ -82,9 +83,12 @@ class KeyHolderLeader:
         policy: api.PolicyReply,
         load_enrolments: Callable[[], api.EnrolledCount],
         get_confirmed_time: Callable[[], float],
+        terms: Sequence[Term] = (),
     ) -> None:
         """Await `store.start_term` before any request."""
-        self.store = KeyHolderStore(leadership, blobs, cache, revocations, policy.policy)
+        self.store = KeyHolderStore(
+            leadership, blobs, cache, revocations, policy.policy, get_confirmed_time, terms
+        )
         self._get_confirmed_time = get_confirmed_time
         self._leadership = leadership
         self._blobs = blobs
@@ -152,7 +156,9 @@ class KeyHolderLeader:
 
     async def get_policy(self, request: None) -> api.PolicyReply:
         count = self._get_enrolments().count_valid_clients(time.time(), self._revocations.subject_count)
-        return replace(self._policy, enrolled_count=count + self.store.state.issuer_counts.active_count)
+        count += self.store.state.issuer_counts.active_count
+        policy = replace(self._policy.policy, budget_start=self.store.budgets.budget_start)
+        return replace(self._policy, policy=policy, enrolled_count=count)
 
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
         await self.store.confirm_state()
@@ -164,6 +170,10 @@ class KeyHolderLeader:
             return costs
         count = self._get_enrolments().count + self.store.state.issuer_counts.device_count
         return replace(costs, new_count=max(count - earlier_count, 0))
+
+    async def list_jobs(self, request: None) -> ledger_api.RecordedJobs:
+        await self.store.confirm_state()
+        return ledger_api.RecordedJobs(self.store.budgets.list_jobs(self.store.state))
 
     async def check_coverage(self, request: ledger_api.CoverageRequest) -> ledger_api.Coverage:
         await self.store.confirm_state()
@@ -228,13 +238,10 @@ class KeyHolderLeader:
                 raise ConflictError(f"another descriptor already has this key of job {job.job_id}")
             if not self.store.cost_ledger.entry_set.digests.issuperset(request.origin_entry_digests):
                 raise UnavailableError("the key holders have lost costs since the job was planned")
-            account, budget_cost = None, 0.0
             if guarantee := descriptor.guarantee:
-                # Jobs that name a period share its total limit. Any other job spends from its own account.
-                epsilon = self._policy.policy.total_epsilon if descriptor.spec.periods else guarantee.epsilon
-                account, budget_cost = guarantee.account, compute_max_cost(epsilon)
-            job = replace(job, account=account, periods=descriptor.spec.periods)
-            await self.store.record_descriptor(job, request.descriptor, budget_cost)
+                job = replace(job, account=guarantee.account, limits=compute_cost_limits(guarantee))
+            job = replace(job, periods=descriptor.spec.periods)
+            await self.store.record_descriptor(job, request.descriptor)
 
     async def end_jobs(self, request: api.EndRequest) -> None:
         async with self._lock:

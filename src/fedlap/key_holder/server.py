@@ -63,6 +63,7 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.ENROLLED_COUNT_PATH: (api.EnrolledCount, KeyHolderLeader.record_enrolled_count, ["operator"]),
     COUNTS_PATH: (IssuerCounts, KeyHolderLeader.record_issuer_counts, ["issuer"]),
     ledger_api.COVERAGE_PATH: (ledger_api.CoverageRequest, KeyHolderLeader.check_coverage, ["coordinator"]),
+    ledger_api.JOB_RECORDS_PATH: (NoneType, KeyHolderLeader.list_jobs, ["coordinator"]),
     ledger_api.CHARGES_PATH: (ledger_api.ChargeChunk, KeyHolderLeader.stage_charges, ["operator"]),
     ledger_api.MERGE_PATH: (ledger_api.MergeRequest, KeyHolderLeader.merge_entries, ["operator"]),
 }
@@ -153,6 +154,7 @@ class KeyHolder:
             self._policy,
             self._load_enrolments,
             lambda: leadership.followers.get_confirmed_time(len(self._node.config.coordinators) // 2),
+            leadership.terms if len(self._node.config.coordinators) > 1 else (),
         )
         await leader.store.start_term()
         log = await self._revocations.load_log(leader.store.state.revocation_log)

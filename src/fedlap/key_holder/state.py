@@ -15,6 +15,7 @@ from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
+from fedlap.protocol.ledger_messages import CostLimits, LedgerEntry, compute_entry_digest
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import EnvelopeKey
@@ -47,6 +48,7 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
     account: str | None = None
     """That of the descriptor's guarantee."""
     periods: Periods = ()
+    limits: CostLimits | None = None
     released_round: int = 0
     """No round up to this one gets another selection."""
     rounds: dict[int, RoundRecord] = msgspec.field(default_factory=dict)
@@ -63,6 +65,12 @@ class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_round_key(self, round_number: int) -> RoundKey:
         return RoundKey(self.account or "", self.descriptor_digest or "", round_number, self.periods)
+
+    def create_end_entry(self) -> LedgerEntry:
+        """Return the entry that outlasts the key."""
+        key = self.get_round_key(self.released_round)
+        entry = key.create_entry("job", compute_entry_digest(key))
+        return replace(entry, job_id=self.job_id, limits=self.limits)
 
     def get_draw_secrets(
         self, descriptor: JobDescriptor, round_number: int, term_secret: bytes
@@ -121,8 +129,6 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     issuer_counts: IssuerCounts = IssuerCounts()
     released_enrolled_count: int | None = None
     """The clients that had ever been enrolled at the latest release."""
-    max_budget_cost: float = 0.0
-    """The largest budget that any registered job could spend from, whatever the policy is now."""
 
     @property
     def enrolments(self) -> EnrolledCount:

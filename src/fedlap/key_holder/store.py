@@ -5,7 +5,7 @@ one. So calls that change the state must not overlap, and a reply that depends o
 """
 
 import secrets
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -25,11 +25,14 @@ from fedlap.key_holder.state import FORMAT_VERSION, JobKeyRecord, KeyHolderState
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
-from fedlap.protocol.ledger_messages import compute_selection_digest
+from fedlap.protocol.ledger_messages import LedgerEntry, compute_selection_digest
 from fedlap.protocol.log import Log
+from fedlap.protocol.periods import compute_budget_start
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
+from fedlap.replication.lineage import list_complete_term_ids
+from fedlap.replication.messages import Term
 from fedlap.runtime.signals import ChangeSignal
 
 
@@ -51,7 +54,10 @@ class KeyHolderStore:
         cache: RoundCache,
         revocations: Revocations,
         policy: PrivacyPolicy,
+        get_confirmed_time: Callable[[], float],
+        terms: Sequence[Term],
     ) -> None:
+        """`terms` are those of the leader's record. They are empty if they cannot reveal a rollback."""
         self.state = self.durable_state = decode_state(leadership.payload)
         """`state` includes the staged changes. `durable_state` is on a majority."""
         self._staged_count = self._durable_count = 0
@@ -64,6 +70,8 @@ class KeyHolderStore:
         self._cache = cache
         self._revocations = revocations
         self._total_epsilon = policy.total_epsilon
+        self._get_confirmed_time = get_confirmed_time
+        self._terms = terms
         self._ledgers: dict[bytes, RoundLedger] = {}
         self._released_rounds: dict[bytes, ReleasedRound] = {}
         self.cost_ledger = CostLedger(blobs)
@@ -130,20 +138,19 @@ class KeyHolderStore:
         await self.write_state(replace(self.state, revocation_log=log.reference))
         await self._revocations.load_log(log.reference)
 
-    async def record_descriptor(self, job: JobKeyRecord, descriptor_bytes: bytes, budget_cost: float) -> None:
+    async def record_descriptor(self, job: JobKeyRecord, descriptor_bytes: bytes) -> None:
         """A repetition replaces a lost copy."""
         digest = await self._blobs.write_blob(descriptor_bytes)
-        state = self.state.put_job(replace(job, descriptor_digest=digest))
-        await self.write_state(replace(state, max_budget_cost=max(state.max_budget_cost, budget_cost)))
+        await self.write_state(self.state.put_job(replace(job, descriptor_digest=digest)))
 
     async def delete_jobs(self, keys: Collection[EnvelopeKey]) -> None:
-        """One record deletes the keys, and moves the costs of their open rounds to the ledger."""
+        """One record deletes the keys, and adds their jobs and their open rounds' costs to the ledger."""
         jobs = {name: job for name, job in self.state.jobs.items() if job.envelope_key not in keys}
         entries = [
             entry
             for job in self.state.jobs.values()
             if job.name not in jobs
-            for entry in await self.budgets.list_unreleased_entries(job)
+            for entry in await self.budgets.list_final_entries(job)
         ]
         root = await self.cost_ledger.write_union(create_batch(entries))
         await self.write_state(replace(self.state, jobs=jobs, cost_ledger=root))
@@ -156,14 +163,17 @@ class KeyHolderStore:
             {
                 job.envelope_key
                 for entry, job in held
-                if entry.kind == "release" and entry.round > job.released_round
+                if entry.kind in ("release", "job") and entry.round > job.released_round
             }
         )
         # The open rounds of a job that still runs here are charged by its own envelopes.
         skipped_ids = {
-            entry.id for entry, job in held if entry.kind == "unreleased" and job.name in self.state.jobs
+            entry.id
+            for entry, job in held
+            if entry.kind in ("unreleased", "job") and job.name in self.state.jobs
         }
-        root = await self.cost_ledger.write_union(batch, skipped_ids)
+        entries = [replace(entry, is_merged=True) for entry in batch.entries]
+        root = await self.cost_ledger.write_union(batch._replace(entries=entries), skipped_ids)
         await self.write_state(replace(self.state, cost_ledger=root))
 
     async def open_round(self, job: JobKeyRecord, round_number: int) -> JobKeyRecord:
@@ -209,10 +219,7 @@ class KeyHolderStore:
         await reach_step("key_holder.selection_checked", round_number, job.job_id)
         state, descriptor = self.state, await self._cache.load_descriptor(job)
         if job.account is not None:
-            entry = job.get_round_key(round_number).create_entry(
-                "release", compute_selection_digest(release.contributions)
-            )
-            entry = replace(entry, nonce=secrets.token_hex(8), previous_id=job.release_entry_id)
+            entry = self._create_release_entry(job, round_number, release)
             batch = create_batch([(entry, ledger.costs)])
             state = replace(state, cost_ledger=await self.cost_ledger.write_union(batch))
             job = replace(job, release_entry_id=entry.id)
@@ -245,6 +252,20 @@ class KeyHolderStore:
         for number in job.rounds:
             await self._load_ledger(job, number)
 
+    def _create_release_entry(self, job: JobKeyRecord, number: int, release: api.Release) -> LedgerEntry:
+        entry_set, term_id = self.cost_ledger.entry_set, self._terms[-1].id if self._terms else ""
+        previous_index = entry_set.indexes.get(job.release_entry_id)
+        is_first_in_term = previous_index is None or entry_set.entries[previous_index].term_id != term_id
+        digest = compute_selection_digest(release.contributions)
+        return replace(
+            job.get_round_key(number).create_entry("release", digest),
+            nonce=secrets.token_hex(8),
+            previous_id=job.release_entry_id,
+            budget_start=None if job.periods else compute_budget_start(self._get_confirmed_time()),
+            term_id=term_id,
+            complete_term_ids=list_complete_term_ids(self._terms) if is_first_in_term else (),
+        )
+
     async def _describe_release(self, job: JobKeyRecord, number: int, release: api.Release) -> ReleasedRound:
         envelopes = (await self._load_ledger(job, number)).get_envelopes(release.contributions)
         scheme = MaskedScheme(await self._cache.load_descriptor(job), job.descriptor_digest or "")
@@ -269,7 +290,7 @@ class KeyHolderStore:
             return dict.fromkeys(norm_factors, 0.0)
         max_costs = {
             guarantee.account: compute_max_cost(guarantee.epsilon, guarantee.delta),
-            None: compute_max_cost(self._total_epsilon),
+            None: compute_max_cost(guarantee.limit_total_epsilon(self._total_epsilon)),
         }
         key = job.get_round_key(round_number)
         return await self.budgets.compute_charges(self.state, descriptor, key, norm_factors, max_costs)

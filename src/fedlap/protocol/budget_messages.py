@@ -25,7 +25,7 @@ class Budgets(msgspec.Struct, frozen=True):
     client_count: int
     remaining: tuple[RemainingBudget, ...] = ()
     cumulative_epsilon: float | None = None
-    """The bound for one client over all jobs and periods."""
+    """Under a budget period, the bound for one client over all jobs and periods. None if none is known."""
 
     def describe_limits(self) -> str:
         if self.total_epsilon is None:
@@ -34,6 +34,8 @@ class Budgets(msgspec.Struct, frozen=True):
         text = f"A client has epsilon {self.total_epsilon:g}{unit}. Enrolled clients: {self.client_count:,}."
         if self.cumulative_epsilon:
             text += f" Over all jobs so far, a client's epsilon is at most {self.cumulative_epsilon:.2f}."
+        elif self.budget_period and self.cumulative_epsilon is None:
+            text += " No bound over all jobs is known: one had no noise, or its record is lost."
         return text
 
     def create_table(self) -> list[list[str]]:

@@ -67,12 +67,6 @@ class RecordedCosts(Message, frozen=True):
     """Clients that were enrolled after the latest release of any job. None if no release is recorded."""
     periods: tuple[str, ...] = ()
     """All that any job has named."""
-    budget_count: Count = 0
-    """This many whole budgets cover every job, and one more job with the requested periods."""
-    max_budget_cost: float = 0.0
-    """The largest of the budgets that earlier jobs had."""
-    max_cumulative_cost: float = 0.0
-    """The highest cost of a sampled client over all periods."""
 
 
 class FleetCosts(Message, frozen=True):
@@ -88,8 +82,11 @@ class FleetCosts(Message, frozen=True):
     """The ledger's entries for all committed rounds behind the requested origin. None if it lacks any."""
     periods: tuple[str, ...] = ()
     """All that any job has named."""
-    max_cumulative_cost: float = 0.0
-    """Under a total limit, a bound on a client's cost in all jobs, with one more for requested periods."""
+    max_cumulative_cost: float | None = 0.0
+    """Under a budget period, a bound on a client's cost in all jobs, with one more for requested periods.
+    None if a job had no noise, or if the record of one is lost."""
+    origin_budget_count: Count = 1
+    """As in FormalGuarantee, for the requested account and periods."""
 
 
 class PolicyReply(Message, frozen=True):

@@ -7,7 +7,7 @@ import calendar
 import functools
 import re
 from collections.abc import Iterable
-from datetime import date
+from datetime import UTC, date, datetime, timedelta
 from typing import Annotated, Final, Literal, NamedTuple
 
 import msgspec
@@ -59,12 +59,25 @@ def _list_days(name: str, length: PeriodLength) -> range:
     return range(date(year, last_month - month_count + 1, 1).toordinal(), last_day.toordinal() + 1)
 
 
+def compute_budget_start(unix_seconds: float) -> date:
+    """Return the first day whose chats a private job without periods does not read at `unix_seconds`.
+
+    A local time without an offset can be in the next UTC day.
+    """
+    return datetime.fromtimestamp(unix_seconds, UTC).date() + timedelta(days=2)
+
+
+def delay_budget_start(budget_start: date | None, recorded_starts: Iterable[date | None]) -> date | None:
+    """Return the latest of a policy's `budget_start` and those that jobs without periods have recorded."""
+    return budget_start and max([budget_start, *filter(None, recorded_starts)])
+
+
 class BudgetScope(NamedTuple):
     """The chats that a job reads. Without `periods` it reads all, and every cost counts against it."""
 
     periods: Periods = ()
     budget_start: date | None = None
-    """As in PrivacyPolicy."""
+    """As in PrivacyPolicy, after delay_budget_start."""
 
     def sum_costs(self, costs: Iterable[tuple[Periods, float]]) -> float:
         """Return the largest total of any of the periods. Each cost comes with the periods of its job."""

@@ -137,7 +137,17 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     remaining_epsilon: float | None = None
     """What the policy's total limit leaves to a median client that spends all that the plan allows."""
     cumulative_epsilon: float | None = None
-    """Under a budget period, the bound on a client's epsilon over all periods, in all jobs up to this one."""
+    """Under a budget period, the bound on a client's epsilon over all periods, in all jobs up to this one.
+    None if no bound is known. Without total_epsilon, as in release 0.5.0, nothing enforces it."""
+    total_epsilon: Epsilon | msgspec.UnsetType = msgspec.UNSET
+    """In a job with periods, the policy's total limit at the submission. A higher one does not apply."""
+    origin_budget_count: Count | msgspec.UnsetType = msgspec.UNSET
+    """The most budgets that the jobs which it continues had for the chats of one budget of this job.
+    Release 0.5.0 did not check it, so its covers_origin can be wrong after a change of the budget period."""
+
+    def limit_total_epsilon(self, policy_epsilon: float) -> float:
+        """Return the total limit that applies to the job under a policy with the limit `policy_epsilon`."""
+        return min(self.total_epsilon or math.inf, policy_epsilon)
 
 
 class BudgetReport(Message, frozen=True):

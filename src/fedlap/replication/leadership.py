@@ -104,7 +104,7 @@ class Leadership:
         self._heartbeat_replies: Replies = {}
         self._committed_index = 0
         self._has_progress = False
-        self._terms: tuple[Term, ...] = ()
+        self.terms: tuple[Term, ...] = ()
         self._confirmation_count = 0
         self._confirmed_counts = dict.fromkeys(replica.membership.peer_ids, 0)
         """Per peer, `_confirmation_count` when the latest heartbeat that it answered was sent."""
@@ -131,7 +131,7 @@ class Leadership:
                 payload,
                 tuple(sorted(set(indexes))),
                 self.lineage,
-                self._terms,
+                self.terms,
                 self._record.exclusion,
             )
             async with self._end_epoch_on_failure(record):
@@ -238,8 +238,8 @@ class Leadership:
         index = highest.index + 1
         voters: list[Replica | ReplicaState] = [self._replica, *promises.values()]
         follows_restart = bool(promises) and not all(voter.has_followed_leader for voter in voters)
-        self._terms = append_term(highest.terms, Term(index, secrets.token_hex(4), follows_restart))
-        record = replace(highest, epoch=self.epoch, index=index, lineage=self.lineage, terms=self._terms)
+        self.terms = append_term(highest.terms, Term(index, secrets.token_hex(4), follows_restart))
+        record = replace(highest, epoch=self.epoch, index=index, lineage=self.lineage, terms=self.terms)
         await self._store_locally(record, holder_id)
         await self._store_on_majority(record)
         logger.info("leading epoch %d from record %s", self.epoch, highest.position)

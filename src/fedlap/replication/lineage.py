@@ -1,6 +1,7 @@
 """Which history a recovering replica continues, and whose data that may overwrite. No I/O and no clock."""
 
-from collections.abc import Callable, Mapping
+import itertools
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -58,6 +59,12 @@ def append_term(terms: tuple[Term, ...], term: Term) -> tuple[Term, ...]:
     """Beyond RECENT_TERM_COUNT, keep only the terms at which the history may have branched."""
     terms = (*terms, term)
     return (*_select_restart_terms(terms[:-RECENT_TERM_COUNT]), *terms[-RECENT_TERM_COUNT:])
+
+
+def list_complete_term_ids(terms: Sequence[Term]) -> tuple[str, ...]:
+    """Return the recent terms of which a record with `terms` has every commit."""
+    pairs = itertools.pairwise(terms[-RECENT_TERM_COUNT:])
+    return tuple(term.id for term, successor in pairs if not successor.follows_restart)
 
 
 def _select_restart_terms(terms: tuple[Term, ...]) -> tuple[Term, ...]:

@@ -14,7 +14,13 @@ from msgspec.structs import replace
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnauthenticatedError, UnavailableError
-from fedlap.protocol.ledger_messages import COVERAGE_PATH, Coverage, CoverageRequest
+from fedlap.protocol.ledger_messages import (
+    COVERAGE_PATH,
+    JOB_RECORDS_PATH,
+    Coverage,
+    CoverageRequest,
+    RecordedJobs,
+)
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus, ReplicaReport
 from fedlap.protocol.periods import Periods
@@ -186,6 +192,9 @@ class KeyHolderClient:
     ) -> api.RecordedCosts:
         request = api.CostRequest(account, None if client_ids is None else frozenset(client_ids), periods)
         return await self._call(api.COSTS_PATH, request, api.RecordedCosts)
+
+    async def list_jobs(self) -> RecordedJobs:
+        return await self._call(JOB_RECORDS_PATH, None, RecordedJobs)
 
     async def check_coverage(self, request: CoverageRequest) -> Coverage:
         return await self._call(COVERAGE_PATH, request, Coverage)

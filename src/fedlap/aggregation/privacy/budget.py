@@ -192,9 +192,14 @@ def plan_guarantee(
     spec, inherited = job.spec, origin.guarantee if origin else None
     fleet_size = spec.fleet_size or max(reply.enrolled_count, spec.clients_per_round)
     account_costs = reply.costs.account_costs.quantiles
-    is_covered = not (job.origin or job.layout.origin)
+    is_covered, origin_budget_count = not (job.origin or job.layout.origin), reply.costs.origin_budget_count
     if inherited:
-        is_covered = inherited.covers_origin and reply.costs.origin_entry_digests is not None
+        origin_cost = origin_budget_count * compute_max_cost(inherited.epsilon, inherited.delta)
+        is_covered = (
+            inherited.covers_origin
+            and reply.costs.origin_entry_digests is not None
+            and origin_cost <= compute_max_cost(epsilon, inherited.delta)
+        )
         if epsilon < inherited.epsilon:
             raise InvalidInputError(
                 f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
@@ -231,6 +236,13 @@ def plan_guarantee(
         median_cost = float(get_costs(reply.costs.total_costs, np.array([fleet_size // 2 + 1]))[0])
         remaining_epsilon = round(compute_epsilon(max_cost - median_cost - plan.budget), 2)
         guarantee = replace(guarantee, remaining_epsilon=remaining_epsilon)
+    if inherited:
+        guarantee = replace(guarantee, origin_budget_count=origin_budget_count)
     if spec.periods:
-        guarantee = replace(guarantee, cumulative_epsilon=compute_epsilon(reply.costs.max_cumulative_cost))
+        cost = reply.costs.max_cumulative_cost
+        guarantee = replace(
+            guarantee,
+            cumulative_epsilon=compute_epsilon(cost) if cost else None,
+            total_epsilon=reply.policy.total_epsilon,
+        )
     return guarantee, max(1 / math.sqrt(statistics_cost + value_cost), reply.policy.min_noise)

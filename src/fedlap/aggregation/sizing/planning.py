@@ -2,6 +2,7 @@
 
 import math
 
+import msgspec
 from msgspec.structs import replace
 
 from fedlap.aggregation.masking.range_check import compute_min_half_ring
@@ -32,6 +33,7 @@ from fedlap.protocol.privacy import (
 
 BLANK_KEY = EnvelopeKey("0" * 64, "0" * 128)
 """For a preview of a job that is not submitted."""
+FORECAST_PREFIX = "Under the policy at its submission, a"
 _NO_COSTS = FleetCosts()
 # The limit on one value over that on the RMS.
 _VALUE_LIMIT = 4
@@ -190,14 +192,19 @@ def describe_privacy(job: JobDescriptor) -> str:
         )
     if job.guarantee and (remaining_epsilon := job.guarantee.remaining_epsilon) is not None:
         rest = f"epsilon {remaining_epsilon:g}" if remaining_epsilon else "nothing"
-        sentences.append(f"A typical client that spends all that it allows has {rest} left for other jobs.")
+        sentences.append(
+            f"{FORECAST_PREFIX} typical client that spends all that it allows has {rest} left for other jobs."
+        )
     return " ".join(sentences)
 
 
-def describe_guarantee(job: JobDescriptor, *, trusts_retired_job: bool = False) -> str:
-    """State an epsilon only if the key holders' ledger covered every round behind the masked `job`.
+def describe_guarantee(
+    job: JobDescriptor, *, trusts_retired_job: bool = False, trusts_unchecked_bounds: bool = False
+) -> str:
+    """State an epsilon only if the key holders enforce it for every round behind the masked `job`.
 
-    No release checked that for a retired job's origin. `trusts_retired_job` gives their wording.
+    The options give the wording of earlier releases. None checked the ledger for a retired job's origin.
+    Until 0.5.0, none counted the origin's budgets or enforced the cumulative epsilon.
     """
     masking = job.get_masking()
     noise = f"Noise multiplier {masking.noise_multiplier:.3g}" if masking.noise_multiplier else "No noise"
@@ -207,6 +214,7 @@ def describe_guarantee(job: JobDescriptor, *, trusts_retired_job: bool = False) 
     if (guarantee := masking.guarantee) is None or may_have_origin:
         return f"{noise}, and no formal guarantee: a version can reveal a client's text."
     is_unchecked = job.has_unaccounted_masking or (job.is_retired and not trusts_retired_job)
+    is_unchecked |= guarantee.origin_budget_count is msgspec.UNSET and not trusts_unchecked_bounds
     if origin and (is_unchecked or not guarantee.covers_origin):
         is_unknown = guarantee.covers_origin and not job.has_unaccounted_masking
         verb = "is not known to cover" if is_unknown else "does not cover"
@@ -218,10 +226,12 @@ def describe_guarantee(job: JobDescriptor, *, trusts_retired_job: bool = False) 
     if periods := job.spec.periods:
         length = next(filter(None, (parse_period(name).length for name in periods)), "period")
         unit = f"client and {length}, for its chats of {' and of '.join(periods)}"
-    if guarantee.cumulative_epsilon is not None:
+    if guarantee.cumulative_epsilon is not None and (guarantee.total_epsilon or trusts_unchecked_bounds):
         bound = math.ceil(round(10 * guarantee.cumulative_epsilon, 6)) / 10
         scope += f". Over all periods, in all jobs up to this one, a client's epsilon is at most {bound:g}"
         scope += f" at delta {PRIVACY_DELTA:g}" * (guarantee.delta != PRIVACY_DELTA)
+    elif periods:
+        scope += ". No bound over all periods is known"
     return (
         f"Differential privacy per {unit}: epsilon {guarantee.epsilon:g}, delta {guarantee.delta:g}{scope}. "
         f"{noise}."

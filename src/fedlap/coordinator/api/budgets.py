@@ -31,7 +31,8 @@ async def fetch_budgets(leader: Leader, periods: Periods = ()) -> Budgets:
         _summarise_budget(name, await fetch_policy(leader, None, None, periods=(name,)))
         for name in periods or sorted({*reply.costs.periods, UNDATED})[-_DEFAULT_PERIOD_COUNT:]
     ]
-    epsilon = _round_epsilon(reply.costs.max_cumulative_cost, math.ceil)
+    cost = reply.costs.max_cumulative_cost
+    epsilon = None if cost is None else _round_epsilon(cost, math.ceil)
     return Budgets(policy.total_epsilon, policy.budget_period, reply.enrolled_count, (*remaining,), epsilon)
 
 

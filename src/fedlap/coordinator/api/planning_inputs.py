@@ -8,7 +8,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients
-from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.available_budget import (
     JobUsage,
     can_finish_job,
@@ -18,6 +17,7 @@ from fedlap.aggregation.privacy.available_budget import (
 )
 from fedlap.aggregation.privacy.cost_quantiles import combine_costs, merge_groups, scale_ranks
 from fedlap.coordinator.api.origin_coverage import find_ledger_entries
+from fedlap.coordinator.api.statement_evidence import add_statement_evidence
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.eligibility import Condition
@@ -121,12 +121,8 @@ async def fetch_policy(
         costs = replace(costs, account_costs=await predict_account_costs(account))
     if reply.policy.total_epsilon < math.inf:
         costs = replace(costs, total_costs=(await predict_account_costs(None)).quantiles)
-        max_cost = compute_max_cost(reply.policy.total_epsilon)
-        is_new = bool(periods) and max(periods) not in recorded.periods
-        budget_costs = (recorded.budget_count - is_new) * max(max_cost, recorded.max_budget_cost)
-        # The measured cost covers the jobs of an earlier release or a merged directory.
-        cumulative_cost = max(budget_costs, recorded.max_cumulative_cost) + is_new * max_cost
-        costs = replace(costs, periods=recorded.periods, max_cumulative_cost=cumulative_cost)
+        costs = replace(costs, periods=recorded.periods)
+    costs = await add_statement_evidence(leader, reply.policy, costs, account, periods)
     if origin_id is not None:
         digests = await find_ledger_entries(origin_id, state, leader.blobs, key_holders)
         costs = replace(costs, origin_entry_digests=digests)

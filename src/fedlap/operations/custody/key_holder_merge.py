@@ -68,20 +68,23 @@ async def _read_history(data_directory: Path) -> tuple[Record, KeyHolderState, l
 async def merge_history(
     client: OperatorClient, data_directory: Path, registry_directory: Path | None = None
 ) -> tuple[int, int]:
-    """Return how many charged jobs and revocations `data_directory` has. A repetition adds nothing.
+    """Return the counts of used jobs and of revocations in `data_directory`. A repetition adds nothing.
 
     The key holders' directory `registry_directory` records the revocations too.
     """
-    record, state, entries = await _read_history(data_directory)
+    record, state, stored_revocations = await _read_history(data_directory)
     blobs = _StoredBlobs(data_directory)
-    revocations = list(_select_valid_revocations(entries))
+    revocations = list(_select_valid_revocations(stored_revocations))
     await client.send_revocations(revocations)
     if registry_directory is not None:
         record_revocation(registry_directory, *revocations)
     batches = await _read_entries(blobs, record.payload or b"", state)
     for batch in batches:
         await _send_entries(client, batch)
-    return len({entry.descriptor_digest for batch in batches for entry in batch.entries}), len(revocations)
+    entries = (entry for batch in batches for entry in batch.entries)
+    return len({item.descriptor_digest for item in entries if item.round or item.kind != "job"}), len(
+        revocations
+    )
 
 
 def _select_valid_revocations(entries: Iterable[str]) -> Iterator[str]:
@@ -102,8 +105,9 @@ async def _read_entries(blobs: _StoredBlobs, payload: bytes, state: KeyHolderSta
     ledger = LedgerReader(blobs)
     await ledger.load_root(state.cost_ledger)
     budgets = Budgets(blobs, ledger)
-    unreleased = [create_batch(await budgets.list_unreleased_entries(job)) for job in state.jobs.values()]
-    return [ledger.export_entries(), *unreleased]
+    used_jobs = (job for job in state.jobs.values() if job.rounds)
+    final_batches = [create_batch(await budgets.list_final_entries(job)) for job in used_jobs]
+    return [ledger.export_entries(), *final_batches]
 
 
 async def _send_entries(client: OperatorClient, batch: EntryBatch) -> None:

@@ -2,7 +2,7 @@
 
 import json
 
-from fedlap.aggregation.sizing.planning import describe_guarantee, describe_privacy
+from fedlap.aggregation.sizing.planning import FORECAST_PREFIX, describe_guarantee, describe_privacy
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import UNRECORDED_KEYS_WARNING
@@ -36,8 +36,15 @@ def verify_statement(chain: ManifestChain, statement: str, is_signed: bool) -> N
         expected_statements.append(expected_statements[0].removesuffix(f" {UNRECORDED_KEYS_WARNING}"))
         expected_statements.append(_describe_unaccounted_privacy(chain.descriptor_bytes))
     if (job := chain.descriptor).masking is not None:
-        wordings = describe_guarantee(job), describe_guarantee(job, trusts_retired_job=True)
-        expected_statements += [item.replace(*wordings) for item in expected_statements]
+        earlier_wordings = [
+            describe_guarantee(job, trusts_retired_job=is_trusted, trusts_unchecked_bounds=True)
+            for is_trusted in (False, True)
+        ]
+        expected_statements += [
+            item.replace(describe_guarantee(job), wording).replace(FORECAST_PREFIX, "A")
+            for item in expected_statements
+            for wording in earlier_wordings
+        ]
     if not is_signed:  # Release 0.1.0 wrote neither a signature nor a statement.
         expected_statements.append("")
     if statement not in expected_statements:
