@@ -1146,6 +1146,11 @@ components:
           type: array
           items: {type: string}
           default: []
+        origin:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
       required: [job_id, spec, phase, reason_code, reason, submitted_unix_seconds, descriptor_digest, latest_version]
     JobProgress:
       type: object
@@ -1375,6 +1380,11 @@ components:
           - {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
           - {type: 'null'}
           default: null
+        batch_id:
+          anyOf:
+          - {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
+          - {type: 'null'}
+          default: null
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
       required: [spec]
     ImportedModel:
@@ -1389,8 +1399,12 @@ components:
       type: object
       properties:
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
-        version: {type: integer}
-      required: [job_id, version]
+        version:
+          anyOf:
+          - {type: integer}
+          - {type: 'null'}
+          default: null
+      required: [job_id]
     CommandCount:
       type: object
       properties:

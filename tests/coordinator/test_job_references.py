@@ -32,7 +32,6 @@ async def add_cancelled_jobs(operator, directory, *job_ids):
         await operator.control_job(job_id, "cancel")
 
 
-@pytest.mark.xfail(strict=True, reason="B1")
 async def test_an_evaluation_by_groups_keeps_its_baseline_and_all_results(tmp_path):
     async with run_fleet(tmp_path, ["de", "de", "en", "en"], retained_job_count=1) as operator:
         await continue_job(operator, "second", "first", 3)
@@ -52,7 +51,6 @@ async def test_an_evaluation_by_groups_keeps_its_baseline_and_all_results(tmp_pa
         assert (await list_job_ids(operator))[:2] == ["second", "other"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1")
 async def test_an_origin_stays_until_its_continuation_has_ended(tmp_path, monkeypatch):
     has_started, may_continue, store_model = asyncio.Event(), asyncio.Event(), Submission._store_model
 
@@ -77,7 +75,6 @@ async def test_an_origin_stays_until_its_continuation_has_ended(tmp_path, monkey
         assert await list_job_ids(operator) == ["next", "fifth"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1")
 @pytest.mark.parametrize("is_restored", [False, True])
 async def test_jobs_that_an_upgrade_or_a_restore_cancelled_stay_until_released(
     tmp_path, monkeypatch, is_restored
@@ -102,7 +99,6 @@ async def test_jobs_that_an_upgrade_or_a_restore_cancelled_stay_until_released(
         assert await list_job_ids(operator) == ["queued-masked", "next", "second"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1")
 async def test_a_backup_marks_the_jobs_that_it_cancels(tmp_path):
     async with run_servers(tmp_path) as operator:
         await add_cancelled_jobs(operator, tmp_path, "cancelled")
@@ -112,7 +108,6 @@ async def test_a_backup_marks_the_jobs_that_it_cancels(tmp_path):
     assert [job.is_interrupted for job in state.jobs] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, reason="B2")
 async def test_an_origin_without_a_version_is_its_last_version(tmp_path):
     path, spec = write_job_file(tmp_path), JobSpec(rounds=10_000, clients_per_round=2, local_steps=2)
     async with run_fleet(tmp_path, ["de", "de"], spec) as operator:
@@ -126,7 +121,6 @@ async def test_an_origin_without_a_version_is_its_last_version(tmp_path):
         assert origin in (await run_command(tmp_path, "job", "status", result.stdout.strip())).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="B2")
 async def test_a_repetition_returns_its_job_after_the_origin_has_expired(tmp_path):
     path = write_job_file(tmp_path)
     async with run_servers(tmp_path, retained_job_count=1) as operator:
@@ -144,7 +138,6 @@ async def test_a_repetition_returns_its_job_after_the_origin_has_expired(tmp_pat
                 )
 
 
-@pytest.mark.xfail(strict=True, reason="B5")
 @pytest.mark.parametrize("has_leader", [False, True])
 async def test_an_interrupted_evaluation_cancels_or_names_its_jobs(tmp_path, monkeypatch, caplog, has_leader):
     """The interruption arrives while the second group's submission is in flight."""

@@ -58,7 +58,7 @@ async def test_an_expiry_is_printed_and_audited_and_its_submission_can_be_repeat
             await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id)
             await wait_for_phase(operator, job_id, "running")
             await operator.control_job(job_id, "cancel")
-        statuses = [await continue_job(operator, "third", "first") for _ in range(2)]
+        statuses = [await continue_job(operator, "third", "second") for _ in range(2)]
         assert [status.expired_job_ids for status in statuses] == [("first",), ("first",)]
         await wait_for_phase(operator, "third", "running")
         await operator.control_job("third", "cancel")

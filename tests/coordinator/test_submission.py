@@ -290,7 +290,7 @@ async def test_validation_refuses_what_a_submission_refuses(tmp_path, settings):
             spec = load_job_file(path)[0]
             await operator.submit_job(JobSubmission("second", spec, origin=VersionReference("first", 0)))
         with pytest.raises(InvalidInputError):
-            await validate_continuation(operator, path, "first")
+            await validate_continuation(operator, path, "first@0")
 
 
 async def test_drain_and_undrain_refuse_an_unknown_aggregator(tmp_path):

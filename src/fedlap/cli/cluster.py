@@ -360,7 +360,7 @@ def restore_backup(
         state, damage = error.state, error
     typer.echo(f"Restored:\n{backup.format_jobs(state)}")
     _replace_revoked_operator(node_directory, set(state.revocations))
-    typer.echo("Start all nodes. Continue an interrupted job with `fedlap job submit --from JOB@VERSION`.")
+    typer.echo("Start all nodes. Continue an interrupted job with `fedlap job submit JOB_FILE --from JOB`.")
     typer.echo(
         "If the key holders are new, first run `fedlap key-holder merge` on each former one's data "
         "directory. Otherwise they lack the clients' costs, and a continuation states no epsilon."

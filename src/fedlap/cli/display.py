@@ -78,6 +78,7 @@ def format_descriptor(job: JobDescriptor) -> str:
     )
     return format_table(
         [
+            *([("continues", job.origin)] if job.origin else []),
             ("model", f"{escape_text(layout.source)} ({size_bytes / 1e6:.1f} MB)"),
             ("blocks", f"{len(layout.blocks)} of up to {block_size_bytes / 1e6:.1f} MB, {layout.dtype}"),
             ("files for clients", ", ".join(asset.file_name for asset in layout.client_assets)),
@@ -124,6 +125,8 @@ def format_status(status: JobStatus) -> str:
     if status.phase != "finished":  # A finished job's reason has them.
         lines += [f"Evaluation: {clause}" for clause in status.quality.list_clauses()]
     lines += map(escape_text, status.describe_targeting())
+    if status.origin:
+        lines.append(f"Continues: {status.origin}")
     if status.submitter:
         lines.append(f"Submitted by: {status.submitter}")
     if status.manifest_digests:
@@ -149,6 +152,13 @@ def format_status(status: JobStatus) -> str:
     if status.history and status.spec.kind == "training":
         lines += ["", _ROUND_HEADER, *map(format_round, status.history[-_RECENT_ROUND_COUNT:])]
     return "\n".join(lines)
+
+
+def list_expiry_lines(status: JobStatus) -> list[str]:
+    return [
+        f"Deleted job {job_id} and its versions, because of retained_job_count."
+        for job_id in status.expired_job_ids
+    ]
 
 
 def format_jobs(jobs: Iterable[JobStatus]) -> str:

@@ -5,15 +5,24 @@ from pathlib import Path
 
 import typer
 
-from fedlap.cli.display import escape_text, open_progress_display
+from fedlap.cli.display import escape_text, list_expiry_lines, open_progress_display
 from fedlap.cli.options import print_result, run_operator_call
 from fedlap.operations.job_control.evaluations import GroupEvaluation, evaluate_on_clients
+from fedlap.protocol.operator_messages import JobStatus
 
 
 def _format_groups(groups: Sequence[GroupEvaluation]) -> str:
     lines = [f"{group.value or group.job_id or 'all clients'}: {group.reason}" for group in groups]
     lines += [f"Privacy: {text}" for text in dict.fromkeys(group.privacy for group in groups) if text]
     return "\n".join(map(escape_text, lines))
+
+
+def _print_submission(status: JobStatus) -> None:
+    for line in (
+        f"Submitted job {status.job_id}: {escape_text(status.spec.name)}.",
+        *list_expiry_lines(status),
+    ):
+        typer.echo(line, err=True)
 
 
 def run_federated_evaluation(
@@ -33,7 +42,13 @@ def run_federated_evaluation(
         groups = run_operator_call(
             profile,
             lambda client: evaluate_on_clients(
-                client, baseline, candidate, by, display.show_stage, **settings
+                client,
+                baseline,
+                candidate,
+                by,
+                display.show_stage,
+                report_submission=_print_submission,
+                **settings,
             ),
         )
     print_result(groups, _format_groups, as_json)

@@ -85,7 +85,7 @@ def submit_job(
     as_json: JsonOption = False,
 ) -> None:
     """Import the model, start the job and print its id. What it protects goes to standard error."""
-    from fedlap.cli.display import escape_text, open_progress_display
+    from fedlap.cli.display import escape_text, list_expiry_lines, open_progress_display
     from fedlap.operations.job_control.jobs import submit_job_file
 
     with open_progress_display() as display:
@@ -102,12 +102,14 @@ def submit_job(
             ),
         )
     typer.echo(f"Privacy: {escape_text(status.privacy)}", err=True)
+    if status.origin:
+        typer.echo(f"Continues: {status.origin}", err=True)
     if status.latest_version or status.phase not in ("queued", "running"):
         typer.echo(f"This job was submitted earlier, and is {status.phase}. No job was added.", err=True)
     if status.phase == "queued" and status.awaited_job_ids:
         typer.echo(f"The job is queued: {status.reason}.", err=True)
-    for job_id in status.expired_job_ids:
-        typer.echo(f"Deleted job {job_id} and its versions, because of retained_job_count.", err=True)
+    for line in list_expiry_lines(status):
+        typer.echo(line, err=True)
     print_result(status, lambda status: status.job_id, as_json)
 
 

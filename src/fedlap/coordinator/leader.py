@@ -177,6 +177,7 @@ class Leader:
             client_faults=faults,
             expired_job_ids=job.expired_job_ids,
             awaited_job_ids=job.awaited_job_ids,
+            origin=job.origin,
         )
 
     async def fetch_funnel(self, job_id: str, by: str) -> Funnel:
@@ -293,6 +294,9 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     by_controller = f" by {job.controller}" if job.controller else ""
     if job.phase == "cancelled" and job.divergence_reason:
         return "cancelled_diverged", f"cancelled{by_controller} after {job.divergence_reason}"
+    if job.is_interrupted:
+        by_controller = by_controller or " by a restore"
+        return "cancelled", f"cancelled{by_controller}; it is kept until it is continued or cancelled again"
     reasons = {
         "queued": _describe_queue_wait(job, state),
         "running": "the leader is loading the job",

@@ -25,6 +25,7 @@ from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.migration import upgrade_record
 from fedlap.coordinator.state.service_state import expire_jobs, list_expired_ids
 from fedlap.coordinator.state.store import StateStore
+from fedlap.coordinator.upgrade import complete_job_records
 from fedlap.protocol.device_messages import CHECK_IN_PATH, AggregatorAddress
 from fedlap.protocol.errors import ConflictError, ForbiddenError, UnavailableError
 from fedlap.protocol.log import Log
@@ -124,7 +125,8 @@ class Coordinator:
 
     async def _lead(self, leadership: Leadership) -> None:
         synchronise_clock()
-        store = StateStore(leadership, self._blobs, await self._blobs.codec.decode_state(leadership.payload))
+        state = await self._blobs.codec.decode_state(leadership.payload)
+        store = StateStore(leadership, self._blobs, await complete_job_records(state, self._blobs))
         job_count = self._node.config.retained_job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.
         if list_expired_ids(store.state, job_count) and await self._space.is_disk_full(store.state):

@@ -73,7 +73,8 @@ def list_blob_sizes(model: ImportedModel) -> list[tuple[str, int]]:
 
 class VersionReference(Message, frozen=True):
     job_id: Identifier
-    version: int
+    version: int | None = None
+    """None is the last version, and is refused unless the job has ended."""
 
 
 class JobSubmission(Message, frozen=True):
@@ -88,6 +89,8 @@ class JobSubmission(Message, frozen=True):
     """If it is set, the leader derives the job's id from it, and does not use `job_id`."""
     after_job_id: Identifier | None = None
     """The job stays queued until that one has ended."""
+    batch_id: Identifier | None = None
+    """A submitter's evaluations with the same value count as one in `retained_job_count`."""
 
 
 class ReceivedSubmission(JobSubmission, frozen=True, kw_only=True):
@@ -251,6 +254,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The ended jobs that this job's submission deleted, because of `retained_job_count`."""
     awaited_job_ids: tuple[str, ...] = ()
     """The job stays queued until these have ended."""
+    origin: str | None = None
+    """The JOB@VERSION that the job continues."""
 
     def describe_targeting(self) -> list[str]:
         """Return a line each for the eligibility and the priority, unless they have their defaults."""

@@ -20,7 +20,7 @@ def find_policy_violation(
 ) -> str | None:
     """Return why `policy` forbids `job`. The epsilon holds only for a client that also keeps its budget."""
     if job.is_retired:
-        return f"the job has format {job.format_version}: continue it with `fedlap job submit --from`"
+        return f"the job has format {job.format_version}: continue it with `job submit JOB_FILE --from JOB`"
     if job.comparison and not (
         job.masking and job.spec.rounds == 1 and len(job.comparison.baseline_blocks) == len(job.layout.blocks)
     ):

@@ -15,7 +15,7 @@ from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.planning_inputs import explain_lost_budget, fetch_eligible_clients, fetch_policy
 from fedlap.coordinator.api.staging import BlobStaging
-from fedlap.coordinator.api.submission import Submission, derive_job_id
+from fedlap.coordinator.api.submission import Retention, Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job
@@ -57,7 +57,7 @@ class OperatorApi:
         require_leader: Callable[[], Leader],
     ) -> None:
         self._require_leader = require_leader
-        self._retained_job_count = node.config.retained_job_count
+        self._retention = Retention(node.config.retained_job_count)
         self._aggregator_peers = node.config.aggregators
         self._manifest_key = node.credentials.manifest_key
         self._space = space
@@ -76,7 +76,7 @@ class OperatorApi:
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
             web.post(FILE_SIGNATURE_PATH, self._sign_file, roles=_JOB_ROLES),
             web.post(api.JOBS_PATH, self._submit_job, roles=_JOB_ROLES),
-            web.post(api.SUBMISSION_CHECK_PATH, self._check_submission, roles=_JOB_ROLES),
+            web.post(api.SUBMISSION_CHECK_PATH, self._check_submission, roles=USER_ROLES),
             web.post(api.JOB_ACTION_PATH, self._control_job, roles=_JOB_ROLES),
             web.put(api.OPERATOR_BLOB_PATH, self._stage_blob, roles=_JOB_ROLES),
             web.put(api.BLOB_SEGMENT_PATH, self._stage_segment, roles=_JOB_ROLES),
@@ -93,6 +93,8 @@ class OperatorApi:
     async def _check_submission(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()
         message = await _read_submission(request, leader)
+        if message.model is not None and get_identity(request).role not in _JOB_ROLES:
+            raise ForbiddenError("only a submitter or an operator can check the submission of a model")
         job = await Submission(message, leader, self._space).check_job()
         return create_response(
             api.SubmissionCheck(job.planned_descriptor if job and not message.model else None)
@@ -104,7 +106,7 @@ class OperatorApi:
         actor = _get_actor(request)
         with self._release_blobs_on_refusal(message, actor.subject):
             submission = Submission(message, leader, self._space)
-            await submission.submit_job(self._staging, actor, self._retained_job_count)
+            await submission.submit_job(self._staging, actor, self._retention)
         return create_response(leader.describe_job(leader.store.state.get_job(message.job_id)))
 
     @contextlib.contextmanager

@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,7 +19,12 @@ from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS
-from fedlap.coordinator.state.service_state import JobRecord, add_job, require_queue_slot
+from fedlap.coordinator.state.service_state import (
+    JobRecord,
+    add_job,
+    list_source_versions,
+    require_queue_slot,
+)
 from fedlap.coordinator.state.store import StateStore
 from fedlap.model.history import create_comparison, create_continued_model, find_delta_chain, rebuild_revision
 from fedlap.protocol.accountability import Actor
@@ -47,6 +52,21 @@ class _CheckedJob:
         return dict(list_blob_sizes(self.model)) | {digest: block.size_bytes for digest, block in pairs}
 
 
+@dataclass
+class Retention:
+    job_count: int | None
+    pending_submissions: list[JobSubmission] = field(default_factory=list)
+
+    def list_named_ids(self) -> set[str]:
+        """Return the ids of the jobs that the submissions in progress name."""
+        return {
+            name.partition("@")[0]
+            for item in self.pending_submissions
+            for name in (item.origin and item.origin.job_id, item.spec.baseline, item.spec.candidate)
+            if name
+        }
+
+
 def _derive_account(store: StateStore, idempotency_key: str) -> str:
     return f"job-{compute_digest(encode_message((store.state.cluster_id, idempotency_key)))[:16]}"
 
@@ -67,9 +87,9 @@ class Submission:
                 raise InvalidInputError("an evaluation needs baseline and candidate, and no model or origin")
         elif (message.model is None) == (message.origin is None):
             raise InvalidInputError("a submission needs exactly one of model and origin")
+        elif message.batch_id is not None:
+            raise InvalidInputError("only an evaluation can have a batch_id")
         self._message = message
-        origin = message.origin
-        self._origin_name = None if origin is None else f"{origin.job_id}@{origin.version}"
         self._leader = leader
         self._store = leader.store
         self._blobs = leader.blobs
@@ -81,7 +101,8 @@ class Submission:
             if await self._is_repeated():
                 return None
         message = self._message
-        names = filter(None, (self._origin_name, message.spec.baseline, message.spec.candidate))
+        origin_name = self._resolve_origin()
+        names = filter(None, (origin_name, message.spec.baseline, message.spec.candidate))
         sources = [await self._load_version(name) for name in names]
         model = create_continued_model(*sources[-1]) if sources else message.model
         assert model is not None
@@ -89,7 +110,7 @@ class Submission:
         await self._list_awaited_ids(None)
         if eligibility := message.spec.eligibility:
             require_eligible_clients(message.spec, await fetch_eligible_clients(self._leader, eligibility))
-        descriptor = create_descriptor(message.job_id, message.spec, model.layout, self._origin_name)
+        descriptor = create_descriptor(message.job_id, message.spec, model.layout, origin_name)
         if message.spec.kind == "evaluation":
             descriptor = replace(descriptor, comparison=create_comparison(*sources[0], *sources[1]))
         planned, _ = await self._plan_job(descriptor)
@@ -97,20 +118,32 @@ class Submission:
         await self._space.require_cluster_space(self._store.state, planned, job.list_blob_sizes())
         return job
 
+    def _resolve_origin(self) -> str | None:
+        """Return JOB@VERSION. The descriptor fixes version 0, so it cannot await an origin's last version."""
+        if (origin := self._message.origin) is None:
+            return None
+        job = self._store.state.get_job(origin.job_id)
+        if origin.version is None and not job.has_ended and job.spec.kind == "training":
+            raise ConflictError(
+                f"job {job.job_id} is {job.phase}, so its last version is not known yet. Submit again once "
+                f"it has ended: `fedlap job watch {job.job_id}` waits, and `fedlap job cancel {job.job_id}` "
+                f"ends it now. To start without its later rounds, name {job.job_id}@{job.latest_version}"
+            )
+        return f"{job.job_id}@{job.latest_version if origin.version is None else origin.version}"
+
     async def _load_version(self, name: str) -> tuple[ManifestChain, int]:
         job_id, _, version = name.partition("@")
         chain = await self._blobs.load_chain(self._store.state.get_job(job_id))
         return chain, int(version or chain.latest_version)
 
-    async def submit_job(self, staging: BlobStaging, actor: Actor, retained_job_count: int | None) -> None:
+    async def submit_job(self, staging: BlobStaging, actor: Actor, retention: Retention) -> None:
+        retention.pending_submissions.append(self._message)
         try:
-            await self._create_job(staging, actor, retained_job_count)
-        except NotFoundError:
-            # A concurrent copy of the request may have created the job, and expired its origin.
-            if not await self._is_repeated():
-                raise
+            await self._create_job(staging, actor, retention)
+        finally:
+            retention.pending_submissions.remove(self._message)
 
-    async def _create_job(self, staging: BlobStaging, actor: Actor, retained_job_count: int | None) -> None:
+    async def _create_job(self, staging: BlobStaging, actor: Actor, retention: Retention) -> None:
         if (job := await self.check_job()) is None:
             return
         digests = job.list_blob_sizes()
@@ -128,7 +161,7 @@ class Submission:
                 await self._space.require_cluster_space(self._store.state, job.planned_descriptor, digests)
                 await self._store.prefetch_blobs(digests)
             # A caller that disconnects must not leave a key without its job.
-            task = asyncio.create_task(self._record_job(descriptor, job.model, actor, retained_job_count))
+            task = asyncio.create_task(self._record_job(descriptor, job.model, actor, retention))
             task.add_done_callback(lambda _: task.cancelled() or task.exception())
             await asyncio.shield(task)
 
@@ -142,8 +175,14 @@ class Submission:
         manifest = decode_message(await self._blobs.read_blob(existing.manifest_digests[0]), Manifest)
         # The layout's sensitivities are measured at each import, and vary with the processor.
         recorded_blobs = list_blob_sizes(ImportedModel(recorded.layout, manifest.blocks))
+        origin, (origin_id, _, version) = message.origin, (recorded.origin or "").partition("@")
+        after_jobs = state.list_unended_jobs(filter(None, [message.after_job_id]))
         if (
-            recorded.origin != self._origin_name
+            origin_id != (origin.job_id if origin else "")
+            or (origin is not None and origin.version not in (None, int(version)))
+            # Releases until 0.5.0 recorded only awaited_job_ids.
+            or existing.after_job_id not in (None, message.after_job_id)
+            or any(job.job_id not in existing.awaited_job_ids for job in after_jobs)
             or (message.model is not None and list_blob_sizes(message.model) != recorded_blobs)
             or recorded.spec != create_descriptor(message.job_id, message.spec, recorded.layout).spec
         ):
@@ -226,7 +265,7 @@ class Submission:
                 raise InvalidInputError(f"blob {digest} of {size_bytes} bytes is not staged")
 
     async def _record_job(
-        self, descriptor: JobDescriptor, model: ImportedModel, actor: Actor, retained_job_count: int | None
+        self, descriptor: JobDescriptor, model: ImportedModel, actor: Actor, retention: Retention
     ) -> None:
         """Check and plan again: other jobs may have taken the id, the queue or the privacy budget."""
         blobs, store = self._blobs, self._store
@@ -250,13 +289,18 @@ class Submission:
                 submitter=actor.subject,
                 has_imported_model=descriptor.origin is None,
                 awaited_job_ids=awaited_ids,
+                after_job_id=self._message.after_job_id,
+                batch_id=self._message.batch_id,
+                source_versions=list_source_versions(descriptor),
                 privacy=describe_privacy(descriptor),
                 descriptor_digest=descriptor_digest,
                 origin_entry_digests=entry_digests,
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
                 permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model)), *baseline_blocks]),
             )
-            await store.update_state(lambda state: add_job(state, job, retained_job_count), actor)
+            await store.update_state(
+                lambda state: add_job(state, job, retention.job_count, retention.list_named_ids()), actor
+            )
 
 
 def _check_layout(model: ImportedModel) -> None:

@@ -1,6 +1,6 @@
 """The replicated state of the service and its transitions. Nothing here does I/O."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedlap.protocol.accountability import AuditEntry
 from fedlap.protocol.cdn import CdnSettings
 from fedlap.protocol.errors import ConflictError, NotFoundError
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.manifest import Change
 from fedlap.protocol.operator_messages import JobPhase, RoundSummary
@@ -70,6 +70,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The jobs that its submission deleted."""
     awaited_job_ids: tuple[str, ...] = ()
     """The job stays queued until these have ended."""
+    after_job_id: str | None = None
+    """As in the submission, like `batch_id`."""
+    batch_id: str | None = None
+    source_versions: tuple[str, ...] | None = None
+    """As JOB@VERSION: its origin, or its baseline and candidate. See upgrade.complete_job_records."""
+    is_interrupted: bool = False
+    """A restore or an upgrade cancelled the job. Neither a continuation nor `job cancel` has released it."""
     privacy: str = PLAIN_PRIVACY
     """The descriptor's privacy settings in words."""
     quality: JobQuality = JobQuality()
@@ -107,6 +114,22 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def active_unix_seconds(self) -> float | None:
         """The time of the latest commit, or else of the start."""
         return self.history[-1].committed_unix_seconds if self.history else self.started_unix_seconds
+
+    @property
+    def origin(self) -> str | None:
+        """The JOB@VERSION that the job continues."""
+        return self.source_versions[0] if self.source_versions and self.spec.kind == "training" else None
+
+    @property
+    def origin_id(self) -> str | None:
+        return self.origin and self.origin.partition("@")[0]
+
+    def list_source_ids(self) -> list[str]:
+        return [name.partition("@")[0] for name in self.source_versions or ()]
+
+    def list_named_ids(self) -> list[str]:
+        """Return the ids of the other jobs that its submission names."""
+        return [*self.list_source_ids(), *filter(None, [self.after_job_id])]
 
     def get_accepted_version(self) -> int:
         """The divergence check ignores the rounds up to this version."""
@@ -180,9 +203,18 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
 
     def replace_job(self, job: JobRecord) -> "ServiceState":
         jobs = tuple(job if old.job_id == job.job_id else old for old in self.jobs)
-        if job.has_ended and not self.get_job(job.job_id).has_ended:
-            return replace(self, jobs=jobs, ended_job_ids=self.ended_job_ids.append(job.job_id))
-        return replace(self, jobs=jobs)
+        if not job.has_ended or (previous := self.get_job(job.job_id)).has_ended:
+            return replace(self, jobs=jobs)
+        # A continuation that was still queued may precede its origin's later versions.
+        released_id = job.origin_id if previous.is_started else None
+        jobs = tuple(replace(old, is_interrupted=False) if old.job_id == released_id else old for old in jobs)
+        return replace(self, jobs=jobs, ended_job_ids=self.ended_job_ids.append(job.job_id))
+
+
+def list_source_versions(descriptor: JobDescriptor) -> tuple[str, ...]:
+    if comparison := descriptor.comparison:
+        return comparison.baseline, comparison.candidate
+    return (descriptor.origin,) if descriptor.origin else ()
 
 
 def require_queue_slot(state: ServiceState, job_id: str) -> None:
@@ -193,16 +225,25 @@ def require_queue_slot(state: ServiceState, job_id: str) -> None:
         raise ConflictError(f"{MAX_QUEUED_JOBS} jobs are already queued")
 
 
-def add_job(state: ServiceState, job: JobRecord, retained_job_count: int | None) -> ServiceState:
-    """Queue `job`, and delete the ended jobs beyond `retained_job_count`. None keeps all."""
+def add_job(
+    state: ServiceState, job: JobRecord, retained_job_count: int | None, named_ids: Collection[str] = ()
+) -> ServiceState:
+    """Queue `job`, and delete the jobs of list_expired_ids. An evaluation deletes only evaluations."""
     for existing in state.jobs:
         if existing.job_id == job.job_id:
             if existing.descriptor_digest != job.descriptor_digest:
                 raise ConflictError(f"another job already has the id {job.job_id!r}")
             return state
     require_queue_slot(state, job.job_id)
-    job = replace(job, expired_job_ids=list_expired_ids(state, retained_job_count))
-    return replace(state, jobs=(*expire_jobs(state, retained_job_count).jobs, job))
+    for source_id in job.list_source_ids():
+        state.get_job(source_id)
+    expired_ids = tuple(
+        job_id
+        for job_id in list_expired_ids(replace(state, jobs=(*state.jobs, job)), retained_job_count, named_ids)
+        if job.spec.kind in ("training", state.get_job(job_id).spec.kind)
+    )
+    kept_jobs = (item for item in state.jobs if item.job_id not in expired_ids)
+    return replace(state, jobs=(*kept_jobs, replace(job, expired_job_ids=expired_ids)))
 
 
 def expire_jobs(state: ServiceState, retained_job_count: int | None) -> ServiceState:
@@ -210,20 +251,34 @@ def expire_jobs(state: ServiceState, retained_job_count: int | None) -> ServiceS
     return replace(state, jobs=tuple(job for job in state.jobs if job.job_id not in expired_ids))
 
 
-def list_expired_ids(state: ServiceState, retained_job_count: int | None) -> tuple[str, ...]:
-    """Jobs expire in the order of their ends. Those without a model of their own go first."""
+def list_expired_ids(
+    state: ServiceState, retained_job_count: int | None, named_ids: Collection[str] = ()
+) -> tuple[str, ...]:
+    """Return the ended jobs beyond `retained_job_count`, except `named_ids` and those that unended jobs name.
+
+    Training jobs and evaluations are counted separately, in the order of their ends. Untrained imports go
+    first. A batch of evaluations counts once, after its last job has ended. Interrupted jobs do not count.
+    """
     if retained_job_count is None:
         return ()
     end_indexes = {job_id: index for index, job_id in enumerate(state.ended_job_ids)}
-    ended_jobs = sorted(
-        (job for job in state.jobs if job.has_ended),
-        key=lambda job: (
-            job.spec.kind == "training" and (job.latest_version > 0 or not job.has_imported_model),
-            end_indexes.get(job.job_id, 0),
-        ),
-    )
-    expired_jobs = ended_jobs[: max(len(ended_jobs) - retained_job_count, 0)]
-    return tuple(job.job_id for job in expired_jobs)
+
+    def get_expiry_rank(job: JobRecord) -> tuple[bool, int]:
+        return job.latest_version > 0 or not job.has_imported_model, end_indexes.get(job.job_id, 0)
+
+    expired_ids = list[str]()
+    for kind in ("evaluation", "training"):
+        batches: dict[object, list[JobRecord]] = {}
+        for job in state.jobs:
+            if job.spec.kind == kind and not job.is_interrupted:
+                batches.setdefault((job.submitter, job.batch_id) if job.batch_id else job.job_id, []).append(
+                    job
+                )
+        ended_batches = [batch for batch in batches.values() if all(job.has_ended for job in batch)]
+        ended_batches.sort(key=lambda batch: max(map(get_expiry_rank, batch)))
+        expired_ids += (job.job_id for batch in ended_batches[:-retained_job_count] for job in batch)
+    used_ids = {job_id for job in state.jobs if not job.has_ended for job_id in job.list_named_ids()}
+    return tuple(job_id for job_id in expired_ids if job_id not in used_ids and job_id not in named_ids)
 
 
 def start_queued_jobs(state: ServiceState, unix_seconds: float | None = None) -> ServiceState:
@@ -240,12 +295,12 @@ def start_queued_jobs(state: ServiceState, unix_seconds: float | None = None) ->
 def control_job(
     job: JobRecord, action: str, divergence_reason: str | None = None, controller: str | None = None
 ) -> JobRecord:
-    """Apply pause, resume or cancel. Repeating an action changes nothing."""
+    """Apply pause, resume or cancel. A repetition changes nothing, except to release an interrupted job."""
     if action not in _PHASE_TRANSITIONS:
         raise NotFoundError(f"unknown job action {action!r}")
     phase, source_phases = _PHASE_TRANSITIONS[action]
     if job.phase == phase:
-        return job
+        return replace(job, is_interrupted=False, controller=controller) if job.is_interrupted else job
     if job.phase not in source_phases:
         raise ConflictError(f"cannot {action} job {job.job_id}: it is {job.phase}")
     if action == "cancel":
@@ -263,6 +318,13 @@ def control_job(
         failure=None,
     )
     return _release_working_state(job) if job.has_ended else job
+
+
+def interrupt_job(job: JobRecord, controller: str | None = None) -> JobRecord:
+    """Cancel an unended job for a restore or an upgrade. An evaluation has nothing to continue."""
+    return replace(
+        control_job(job, "cancel", controller=controller), is_interrupted=job.spec.kind == "training"
+    )
 
 
 def pause_for_lost_key(job: JobRecord) -> JobRecord:

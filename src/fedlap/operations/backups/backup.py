@@ -19,7 +19,7 @@ import psutil
 from msgspec.structs import replace
 
 from fedlap.coordinator.state.migration import create_record, read_state
-from fedlap.coordinator.state.service_state import ServiceState, control_job
+from fedlap.coordinator.state.service_state import ServiceState, interrupt_job
 from fedlap.model.tensor_file import read_file_chunks
 from fedlap.operations.backups.backup_files import (
     free_space,
@@ -259,7 +259,7 @@ def _copy_ended_state(
         ) from error
     for job in state.jobs:
         if not job.has_ended:
-            state = state.replace_job(control_job(job, "cancel"))
+            state = state.replace_job(interrupt_job(job))
     if restored_node is not None:
         state = replace(
             state,

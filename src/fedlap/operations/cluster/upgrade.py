@@ -127,7 +127,8 @@ def _describe_cancellations(configs: Sequence[NodeConfig]) -> Iterator[str]:
             if decode_message(blobs.read_blob(job.descriptor_digest), JobDescriptor).is_retired:
                 yield (
                     f"The first start cancels job {job.job_id}, which is {job.phase} at version "
-                    f"{job.latest_version}. Continue it with `fedlap job submit --from {job.job_id}`."
+                    f"{job.latest_version}. Continue it with "
+                    f"`fedlap job submit JOB_FILE --from {job.job_id}`."
                 )
     except (FedlapError, OSError) as error:  # A replica repairs its data when it starts.
         yield f"The first start cancels every job that has not ended. They cannot be listed: {error}"

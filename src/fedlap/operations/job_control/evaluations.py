@@ -1,16 +1,23 @@
 """Evaluation jobs: a comparison of two versions on the clients' held-out chats."""
 
-import contextlib
+import asyncio
+import logging
 import secrets
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import msgspec
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.eligible_clients import explain_no_eligible_client
-from fedlap.operations.job_control.jobs import ReportProgress, ignore_progress, resolve_version, watch_job
+from fedlap.operations.job_control.jobs import (
+    POLL_INTERVAL_SECONDS,
+    ReportProgress,
+    ignore_progress,
+    resolve_version,
+)
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobSpec, WrittenJobSpec
 from fedlap.protocol.operator_messages import JobStatus, JobSubmission
 from fedlap.protocol.statistics import ComparisonResult
@@ -19,6 +26,8 @@ from fedlap.protocol.wording import format_count
 
 DEFAULT_CLIENT_COUNT = 2000
 MAX_GROUP_COUNT = 16
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -38,12 +47,14 @@ async def evaluate_on_clients(
     candidate: str,
     by: str | None = None,
     report_progress: ReportProgress = ignore_progress,
+    *,
+    report_submission: Callable[[JobStatus], None] = lambda status: None,
     **settings: object,
 ) -> list[GroupEvaluation]:
     """Run one evaluation job, or one per value of the attribute `by`, and wait for the results.
 
     `settings` are keys of a job file, and `periods` defaults to those of the candidate's job.
-    An error or a cancellation cancels the jobs that have not ended.
+    An error or a cancellation cancels the jobs that have not ended, or else logs a warning that names them.
     """
     references = {"baseline": baseline, "candidate": candidate}
     for name, reference in references.items():
@@ -63,23 +74,67 @@ async def evaluate_on_clients(
     except msgspec.ValidationError as error:
         raise InvalidInputError(explain_error(error, WrittenJobSpec)) from error
     specs, skipped_groups = await _plan_groups(client, spec, by, policy.min_sum_size)
-    job_ids = {value: f"job-{secrets.token_hex(4)}" for value in specs}
-    unended_ids, groups = list[str](), list[GroupEvaluation]()
+    batch_id, job_ids = secrets.token_hex(8), {value: f"job-{secrets.token_hex(4)}" for value in specs}
+    submissions, unended_ids = list[asyncio.Task[None]](), list[str]()
+
+    async def submit_job(submission: JobSubmission) -> None:
+        unended_ids.append(submission.job_id)
+        report_submission(await client.submit_job(submission))
+
     try:
         for value, job_id in job_ids.items():
-            unended_ids.append(job_id)
-            await client.submit_job(JobSubmission(job_id, specs[value]))
-        for value, job_id in job_ids.items():
-            async for status in watch_job(client, job_id):
-                report_progress(f"{job_id}: {status.reason}", len(groups), len(job_ids))
-            groups.append(_describe_group(value, status))
-            if status.phase != "paused":
-                unended_ids.remove(job_id)
+            submission = JobSubmission(job_id, specs[value], batch_id=batch_id)
+            submissions.append(asyncio.create_task(submit_job(submission)))
+            await asyncio.shield(submissions[-1])
+        groups = await _wait_for_groups(client, job_ids, unended_ids, report_progress)
     finally:
-        for job_id in unended_ids:
-            with contextlib.suppress(FedlapError):
-                await client.control_job(job_id, "cancel")
+        try:
+            # A submission in flight could otherwise create its job after the job's cancellation.
+            await asyncio.gather(*submissions, return_exceptions=True)
+            await _cancel_jobs(client, unended_ids)
+        finally:
+            if unended_ids:
+                commands = "; ".join(f"fedlap job cancel {job_id}" for job_id in unended_ids)
+                logger.warning("The evaluation may still run and spend privacy budget. Run: %s", commands)
     return groups + skipped_groups
+
+
+async def _wait_for_groups(
+    client: OperatorClient,
+    job_ids: Mapping[str | None, str],
+    unended_ids: list[str],
+    report_progress: ReportProgress,
+) -> list[GroupEvaluation]:
+    """Poll all jobs together until they stop, and remove those that end from `unended_ids`."""
+    groups: dict[str | None, GroupEvaluation] = {}
+    while True:
+        for value, job_id in [item for item in job_ids.items() if item[0] not in groups]:
+            try:
+                status = await client.get_job(job_id)
+            except NotFoundError:
+                groups[value] = GroupEvaluation(value, job_id, None, "no result: the job no longer exists")
+                unended_ids.remove(job_id)
+                continue
+            report_progress(f"{job_id}: {status.reason}", len(groups), len(job_ids))
+            if status.phase not in ("queued", "running"):
+                groups[value] = _describe_group(value, status)
+            if status.phase in ("finished", "cancelled"):
+                unended_ids.remove(job_id)
+        if len(groups) == len(job_ids):
+            return [groups[value] for value in job_ids]
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+async def _cancel_jobs(client: OperatorClient, unended_ids: list[str]) -> None:
+    """Remove each job that has ended from `unended_ids`. Stop at the first failure, which takes a timeout."""
+    while unended_ids:
+        try:
+            await client.control_job(unended_ids[0], "cancel")
+        except (ConflictError, NotFoundError):
+            pass  # The job has finished, or its submission was refused.
+        except FedlapError:
+            return
+        del unended_ids[0]
 
 
 def _describe_group(value: str | None, status: JobStatus) -> GroupEvaluation:

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from fedlap.aggregation.sizing.job_plan import plan_job
+from msgspec.structs import replace
+
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.importer import InspectModel
@@ -24,9 +25,8 @@ from fedlap.operations.job_control.job_file import (
 )
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.eligibility import Eligibility
-from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
-from fedlap.protocol.job import JobDescriptor, create_descriptor
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import (
@@ -42,7 +42,7 @@ from fedlap.storage.scratch import open_scratch_directory
 ReportProgress = Callable[[str, int, int | None], None]
 """Receives a stage's name, its completed count, and its total count if that is known."""
 
-_POLL_INTERVAL_SECONDS = 0.5
+POLL_INTERVAL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -107,28 +107,21 @@ async def get_cluster_policy(
 
 async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
     """Return the job in `path` as it would run if it were submitted with `origin`."""
-    status, version = await resolve_version(client, origin)
-    with open_scratch_directory() as directory:
-        store = BlobStore(directory, is_durable=False)
-        await client.download_blob(status.descriptor_digest, store)
-        earlier = decode_message(store.read_blob(status.descriptor_digest), JobDescriptor)
-    account = earlier.guarantee.account if earlier.guarantee else None
-    spec, _ = load_job_file(path)
-    job = create_descriptor(UNSUBMITTED_JOB_ID, spec, earlier.layout, f"{status.job_id}@{version}")
-    return plan_job(
-        job,
-        await get_cluster_policy(client, account, status.job_id, spec.eligibility, periods=spec.periods),
-        earlier,
-    )
+    return await _check_job_file(client, path, VersionReference(*parse_version_reference(origin)))
 
 
 async def validate_evaluation(client: OperatorClient, path: Path) -> JobDescriptor:
     """Return the evaluation job in `path` as it would run."""
-    check = await client.check_submission(
-        JobSubmission(f"job-{secrets.token_hex(8)}", load_job_file(path)[0])
-    )
+    return await _check_job_file(client, path, None)
+
+
+async def _check_job_file(
+    client: OperatorClient, path: Path, origin: VersionReference | None
+) -> JobDescriptor:
+    submission = JobSubmission(f"job-{secrets.token_hex(8)}", load_job_file(path)[0], origin=origin)
+    check = await client.check_submission(submission)
     assert check.descriptor is not None
-    return check.descriptor
+    return replace(check.descriptor, job_id=UNSUBMITTED_JOB_ID)
 
 
 async def submit_job_file(
@@ -146,13 +139,13 @@ async def submit_job_file(
     For the shipped trainer, pass fedlap.training.inspection.inspect_model as `inspect_model`.
     A repetition with the same `idempotency_key` returns the status of the first job, and creates none.
     The job stays queued until `after_job_id` and the job of `origin` have ended.
+    An `origin` without @VERSION means the job's last version, and is refused until that job has ended.
     """
     validate_idempotency_key(idempotency_key)
     spec, model = load_job_file(path)
     job_id = f"job-{secrets.token_hex(4)}"
     if origin is not None:
-        status, version = await resolve_version(client, origin)
-        reference = VersionReference(status.job_id, version)
+        reference = VersionReference(*parse_version_reference(origin))
         return await client.submit_job(
             JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id)
         )
@@ -185,7 +178,7 @@ async def watch_job(client: OperatorClient, job_id: str) -> AsyncIterator[JobSta
         yield status
         if status.phase not in ("queued", "running"):
             return
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 async def wait_for_job(

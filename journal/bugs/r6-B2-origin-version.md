@@ -1,0 +1,19 @@
+# B2: a continuation of a running job started from an early version
+
+**Found by** model testers. `job submit --from JOB` waited for the job's end, and then started from version 2 of 12 (`review/continuation_drops_later_versions`).
+Its repetition with an idempotency key was refused (`replication/repeated_continuation_is_refused`). The runbook's remedy for a small fleet queued a job behind
+one that could never end (`operator/runbook_continuation_never_starts`).
+
+**Cause.** The command line resolved the version before it sent the request, so a repetition named another version, or failed on an expired origin.
+
+**Fix.** The request has the reference as written. The leader looks up the key first, and compares a version only if the request has one. It now compares `after_job_id` too.
+A reference without a version is refused until its job has ended, with the three remedies. `job validate --from` asks the leader instead of repeating the plan, so a viewer may now check a submission without a model.
+`submit`, `validate` and `status` print the origin. The runbook says to cancel first.
+
+Resolving the version at the start was rejected. The descriptor and manifest 0 fix the first version at the submission, and neither may change.
+
+**Tests.** `tests/coordinator/test_job_references.py`. `test_validation_refuses_what_a_submission_refuses` now validates `first@0`, the version that it submits.
+
+**Original scripts.** The first and third pass. The second exits with 2, because its first submission is now refused. A copy that names `JOB@1` while the origin runs, and omits the version once it has ended, passes.
+
+**Cost.** A program that queues `--from` a running job must wait for it, or name a version. `JobStatus` has the new field `origin`.
