@@ -12,6 +12,7 @@ from fedlap.protocol.device_messages import (
     CheckInReply,
     JobAnnouncement,
     RecordPosition,
+    UploadReply,
 )
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -75,6 +76,8 @@ class Driver:
         self.updates = {}
         self.inactive_jobs = {}
         self.example_count = 10
+        self.late_status = "counted"
+        """The answer to the uploads of a round that `announce` commits. With None the test ends them."""
         self.history = []
         """All actions."""
 
@@ -150,6 +153,10 @@ class Driver:
             **{"aggregators": AGGREGATORS} | fields,
         )
         self.end(ops.SendCheckIn, reply)
+        for request in self.list_running(ops.SendUpdate) if self.late_status else ():
+            if request.update.job_id == job.job_id and request.update.round <= version:
+                self.running.remove(request)
+                self.feed(ops.Ended(request, UploadReply(self.late_status, request.aggregator.incarnation)))
 
     def uninvite(self, retry_after_seconds: float = 30.0) -> None:
         self.end(ops.SendCheckIn, CheckInReply(False, retry_after_seconds=retry_after_seconds))

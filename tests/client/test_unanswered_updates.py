@@ -10,8 +10,6 @@ from fedlap.protocol.errors import UnavailableError
 from tests.client.machine import AGGREGATORS, Driver, create_chain
 from tests.client.test_concurrent_jobs import confirm_receipt, invite_client
 
-pytestmark = pytest.mark.xfail(strict=True, reason="a committed round's update is dropped without its answer")
-
 CHAIN = create_chain(12)
 TIMEOUT = UnavailableError("the upload made no progress")
 
@@ -23,7 +21,7 @@ def driver():
     driver.late_status = None
     driver.announce(4, {5: None})
     driver.train_round()
-    driver.history = []
+    driver.history = driver.list_actions(ops.LimitTraining)
     return driver
 
 

@@ -156,6 +156,7 @@ class InactiveJob(Message, frozen=True):
     contributed_rounds: Count = 0
     declined_unix_time: float | None = None
     """When the client left, if it refused the job or had no examples for it."""
+    unanswered_rounds: frozenset[Count] = frozenset()
 
     def is_declined(self, unix_time: float) -> bool:
         declined_at = self.declined_unix_time
@@ -190,6 +191,8 @@ class ClientRecord(Message, frozen=True):
     next_check_in: NextCheckIn | None = None
     """An uninvited client sends no request before it."""
     inactive_jobs: tuple[InactiveJob, ...] = ()
+    unanswered_rounds: frozenset[Count] = frozenset()
+    """Of the same job as stale_blocks: the rounds whose update an aggregator may have refused as stale."""
 
 
 class ModelStore(Protocol):

@@ -47,6 +47,7 @@ class JobState:
         client_id: str,
         stored_job: StoredJob,
         stale_blocks: Collection[int],
+        unanswered_rounds: Collection[int],
         privacy: PrivacyAccount,
         inactive_jobs: InactiveJobs,
         report_event: events.Observer,
@@ -69,6 +70,8 @@ class JobState:
         self._report_event = report_event
         self.assignments = Assignments()
         self._uploads: list[Upload] = []
+        self._unanswered_rounds = set(unanswered_rounds)
+        """Those without an upload that could query the outcome. Each counts as stale once it is committed."""
         self._restoration: ops.LoadUpdates | None = None
         self.contributed_rounds = stored_job.contributed_rounds
         self._is_next_version_expected = False
@@ -83,6 +86,9 @@ class JobState:
 
     def stop(self) -> None:
         self.compute.stop()
+        self._unanswered_rounds.update(
+            item.round for item in self._uploads if item.delivery and item.may_be_sent
+        )
         self.sync.operation, self._restoration, self._uploads = None, None, []
 
     def replace_privacy(self, privacy: PrivacyAccount) -> None:
@@ -96,6 +102,11 @@ class JobState:
     def _permit_credential(self) -> None:
         self.credential_retry_at = -math.inf
         self._credential_backoff.reset()
+
+    def list_unanswered_rounds(self) -> frozenset[int]:
+        return frozenset(
+            (*self._unanswered_rounds, *(item.round for item in self._uploads if item.may_be_sent))
+        )
 
     def list_operations(self) -> Iterator[ops.Operation | None]:
         yield from (self._restoration, self.compute.operation, self.sync.operation)
@@ -143,11 +154,20 @@ class JobState:
         self._is_next_version_expected = reply.is_invited and not (reply.job and reply.job.is_finished)
 
     @property
+    def _is_awaiting_outcome(self) -> bool:
+        """An update of a committed round may be stale, so no round may start."""
+        return any(item.unanswered_count and item.round <= self.announced_version for item in self._uploads)
+
+    @property
     def has_undelivered_updates(self) -> bool:
-        return self._restoration is not None or any(
-            isinstance(item.operation, ops.DeleteUpdate)
-            or (item.receipt is None and item.round > self.announced_version)
-            for item in self._uploads
+        return (
+            self._restoration is not None
+            or self._is_awaiting_outcome
+            or any(
+                isinstance(item.operation, ops.DeleteUpdate)
+                or (item.receipt is None and item.round > self.announced_version)
+                for item in self._uploads
+            )
         )
 
     def has_uncommitted_updates(self, last_round: int) -> bool:
@@ -173,6 +193,7 @@ class JobState:
             self.pacer.install_seconds, self._announced_at = now - self._announced_at, None
         usual_rate, get_deadline = self.pacer.upload_rate.bytes_per_second, self.assignments.get_deadline
         advance_uploads(self._uploads, self.announced_version, servers, now, usual_rate, get_deadline)
+        self._resync_unanswered_rounds()
         has_foreign_updates = self.sync.installed_version < 0 and self._uploads
         if has_foreign_updates or self.chain.latest_version < max(self.announced_version, 0):
             return
@@ -230,6 +251,17 @@ class JobState:
                 self.assignments.release_round(update.round)
                 self._start_resync("invalid")
 
+    def _resync_unanswered_rounds(self) -> None:
+        for upload in self._uploads:
+            if upload.unanswered_count and isinstance(upload.local_operation, ops.DeleteUpdate):
+                upload.unanswered_count = 0
+                self._unanswered_rounds.add(upload.round)
+        job = self.chain.descriptor
+        for number in sorted(item for item in self._unanswered_rounds if item <= self.announced_version):
+            self._unanswered_rounds.remove(number)
+            if self.announced_version < job.spec.rounds:
+                self._start_resync("stale", [job.get_block(number)])
+
     def _start_resync(self, reason: events.ResyncReason, blocks: Collection[int] = ()) -> None:
         self.sync.start_resync(reason, blocks)
         for block in blocks if reason == "stale" else range(len(self.chain.descriptor.layout.blocks)):
@@ -277,7 +309,7 @@ class JobState:
 
     def _find_ready_assignment(self, snapshot: ops.Snapshot) -> Assignment | None:
         assignment = self.find_assignment(snapshot.now)
-        if assignment is None:
+        if assignment is None or self._is_awaiting_outcome:
             return None
         return assignment if self.sync.is_usable(assignment.base_version, snapshot.blob_digests) else None
 
@@ -349,12 +381,15 @@ class JobState:
         self._restoration = None
         self.assignments.restore_rounds(update.round for update in updates if update.job_id == job_id)
         self._uploads = [
-            Upload(update.round, delivery=Delivery(update, is_new=False), was_delivered=True)
+            Upload(
+                update.round, delivery=Delivery(update, is_new=False), was_delivered=True, unanswered_count=1
+            )
             if update.job_id == job_id
             else Upload(update.round, ops.DeleteUpdate(update))
             for update in updates
             if update.job_id not in self._inactive_jobs
         ]
+        self._unanswered_rounds -= {item.round for item in self._uploads if item.delivery}
 
     def _find_discard_reason(self, round_number: int, result: TrainedRound) -> events.DiscardReason | None:
         if self.compute.is_tainted(round_number):
@@ -406,6 +441,8 @@ class JobState:
         self._uploads.append(Upload(assignment.round, encoding, assignment, now))
 
     def _handle_upload(self, upload: Upload, ended: ops.Ended, servers: ServerDirectory, now: float) -> None:
+        if isinstance(ended.operation, ops.SendUpdate):
+            upload.record_answer(ended.operation, ended)
         match ended.operation:
             case ops.CollectRound() as collection:
                 self._uploads.remove(upload)

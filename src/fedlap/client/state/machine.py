@@ -347,9 +347,11 @@ class ClientMachine:
         if version >= 0 and not known:
             # The record has lost the job, and with it any pending resync.
             stale_blocks.update(range(len(chain.descriptor.layout.blocks)))
+        unanswered_rounds = {number for item in known for number in item.unanswered_rounds}
         privacy = self._create_account(chain, record.ledger, snapshot)
         self.job = JobState(
-            self._client_id, stored_job, stale_blocks, privacy, self._inactive_jobs, self._report_event
+            *(self._client_id, stored_job, stale_blocks, unanswered_rounds),
+            *(privacy, self._inactive_jobs, self._report_event),
         )
         return self.job
 
@@ -479,6 +481,7 @@ class ClientMachine:
                 ledger=job.privacy.ledger,
                 descriptor_digest=job.chain.descriptor_digest,
                 stale_blocks=job.sync.stale_blocks,
+                unanswered_rounds=job.list_unanswered_rounds(),
             )
         if record != self._record:
             # The route changes with every idle check-in, and is not worth a write of its own.

@@ -55,6 +55,7 @@ def describe_inactive_job(job: JobState, snapshot: ops.Snapshot) -> InactiveJob:
         job.sync.stale_blocks,
         job.contributed_rounds,
         snapshot.unix_time if is_declined else None,
+        job.list_unanswered_rounds(),
     )
 
 

@@ -6,7 +6,15 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fedlap.client.interfaces import PendingUpdate
-from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SendUpdate, Sleep
+from fedlap.client.state.operations import (
+    DeleteUpdate,
+    EncodeUpdate,
+    Ended,
+    Operation,
+    SaveUpdate,
+    SendUpdate,
+    Sleep,
+)
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import (
     MAX_UNQUEUED_UPLOAD_BYTES,
@@ -21,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 _MAX_ATTEMPTS_WITHOUT_PROGRESS = 2
 _MAX_RESTART_STALL_TIMEOUTS = 8
+# After the commit of its round, a running request has this share of the stall timeout for its answer.
+_LATE_ANSWER_STALL_TIMEOUTS = 0.25
 
 
 class Delivery:
@@ -142,7 +152,10 @@ def _list_missing_ranges(reply: UploadReply, size_bytes: int) -> tuple[tuple[int
 
 @dataclass(slots=True, eq=False)
 class Upload:
-    """One update: encoded, saved, kept at a live aggregator until its round is committed, then deleted."""
+    """One update: encoded, saved, kept at a live aggregator until its round is committed, then deleted.
+
+    If a request has had no answer by then, the update's outcome is queried first.
+    """
 
     round: int
     local_operation: Operation | None = None
@@ -157,10 +170,23 @@ class Upload:
     was_delivered: bool = False
     was_refused: bool = False
     """The key holders have answered "envelope"."""
+    unanswered_count: int = 0
+    """Requests that an aggregator may refuse as stale, also long after the client has given them up."""
+    committed_at: float | None = None
+    """When the client learned of the round's commit."""
+    is_outcome_queried: bool = False
 
     @property
     def operation(self) -> Operation | None:
         return self.local_operation or (self.delivery.operation if self.delivery else None)
+
+    @property
+    def may_be_sent(self) -> bool:
+        """From its encoding, so that the record is durable before the first request."""
+        operation = self.local_operation
+        if isinstance(operation, EncodeUpdate):
+            return operation.metadata is not None
+        return isinstance(operation, SaveUpdate | None) or self.unanswered_count > 0
 
     def advance(
         self,
@@ -173,17 +199,57 @@ class Upload:
         if self.local_operation is not None or self.delivery is None:
             return
         if self.round <= committed_version:
-            self.local_operation = DeleteUpdate(self.delivery.update)
+            self._settle_outcome(self.delivery, servers, now)
             return
         if self.receipt is not None:
-            incarnation, list_version = self.receipt
-            is_held = servers.aggregator_list_version == list_version or servers.has_incarnation(incarnation)
-            if is_held and now < self.query_at:
+            if (is_held := self._is_held(servers)) and now < self.query_at:
                 return
             resend = Delivery(self.delivery.update, is_new=False, was_lost=True)
             self.receipt, self.delivery = None, self.delivery.create_query() if is_held else resend
         if may_send or self.delivery.operation is not None:
-            self.delivery.advance(servers, now, usual_rate)
+            self._advance_delivery(self.delivery, servers, now, usual_rate)
+
+    def _is_held(self, servers: ServerDirectory) -> bool:
+        assert self.receipt is not None
+        incarnation, list_version = self.receipt
+        return servers.aggregator_list_version == list_version or servers.has_incarnation(incarnation)
+
+    def _advance_delivery(
+        self, delivery: Delivery, servers: ServerDirectory, now: float, usual_rate: float | None
+    ) -> None:
+        previous = delivery.operation
+        delivery.advance(servers, now, usual_rate)
+        self.unanswered_count += (
+            isinstance(delivery.operation, SendUpdate) and delivery.operation is not previous
+        )
+
+    def _settle_outcome(self, delivery: Delivery, servers: ServerDirectory, now: float) -> None:
+        """Wait for a running request, query the outcome once if it is unknown, and delete the update."""
+        if self.committed_at is None:
+            self.committed_at = now
+            # The round may have closed without the aggregator of the receipt.
+            self.unanswered_count += self.receipt is not None and not self._is_held(servers)
+        answer_deadline = self.committed_at + _LATE_ANSWER_STALL_TIMEOUTS * servers.stall_timeout_seconds
+        if isinstance(request := delivery.operation, SendUpdate) and (
+            self.is_outcome_queried or (now < answer_deadline and servers.has_url(request.aggregator.url))
+        ):
+            return
+        if self.unanswered_count and not self.is_outcome_queried:
+            self.is_outcome_queried, self.delivery = True, delivery.create_query()
+            self._advance_delivery(self.delivery, servers, now, None)
+            if isinstance(self.delivery.operation, SendUpdate):
+                return
+        self.local_operation = DeleteUpdate(delivery.update)
+
+    def record_answer(self, request: SendUpdate, ended: Ended) -> None:
+        reply: UploadReply | None = ended.result
+        if reply is None:
+            self.unanswered_count -= isinstance(ended.error, ForbiddenError)
+        elif reply.status in ("counted", "stale"):
+            self.unanswered_count = 0
+        elif reply.status != "partial" or reply.offset < request.update.payload.size_bytes:
+            # "partial" for a complete update means that the aggregator cannot confirm that the round is open.
+            self.unanswered_count -= 1
 
     def query_status(self) -> None:
         """Ask for the update's status now, unless a request is running."""
@@ -221,7 +287,9 @@ def advance_uploads(
     deliveries = [
         upload.delivery
         for upload in queue
-        if upload.delivery and not (upload.receipt or upload.local_operation)
+        if upload.delivery
+        and upload.round > committed_version
+        and not (upload.receipt or upload.local_operation)
     ]
     # A first upload is never suspended: the first round may be waiting for its slow clients.
     if usual_rate and len(deliveries) == 2 and not deliveries[0].was_lost:
@@ -235,4 +303,4 @@ def advance_uploads(
     may_send = True
     for upload in queue:
         upload.advance(committed_version, servers, now, usual_rate, may_send)
-        may_send &= not isinstance(upload.operation, SendUpdate)
+        may_send &= upload.round <= committed_version or not isinstance(upload.operation, SendUpdate)
