@@ -130,7 +130,14 @@ async def wait_for_held_bytes(device: Device) -> bool:
 
 
 def list_uploads(device: Device, round_number: int) -> list[events.UploadStarted]:
-    return [event for event in device.list_events(events.UploadStarted) if event.update.round == round_number]
+    """Return the requests before the commit. A query of the outcome may follow it."""
+    uploads = []
+    for event in device.events:
+        if isinstance(event, events.ManifestVerified) and event.manifest.version == round_number:
+            break
+        if isinstance(event, events.UploadStarted) and event.update.round == round_number:
+            uploads.append(event)
+    return uploads
 
 
 def is_cut(event: events.Event) -> bool:

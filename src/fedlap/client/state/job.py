@@ -86,9 +86,7 @@ class JobState:
 
     def stop(self) -> None:
         self.compute.stop()
-        self._unanswered_rounds.update(
-            item.round for item in self._uploads if item.delivery and item.may_be_sent
-        )
+        self._unanswered_rounds.update(item.round for item in self._uploads if item.may_be_stale)
         self.sync.operation, self._restoration, self._uploads = None, None, []
 
     def replace_privacy(self, privacy: PrivacyAccount) -> None:
@@ -105,7 +103,7 @@ class JobState:
 
     def list_unanswered_rounds(self) -> frozenset[int]:
         return frozenset(
-            (*self._unanswered_rounds, *(item.round for item in self._uploads if item.may_be_sent))
+            (*self._unanswered_rounds, *(item.round for item in self._uploads if item.may_be_stale))
         )
 
     def list_operations(self) -> Iterator[ops.Operation | None]:

@@ -40,7 +40,7 @@ _MIN_SLEEP_SECONDS = 0.05
 _DISK_FULL_RETRY_RANGE_SECONDS = (1.0, 600.0)
 # A client that another job invites first delivers its updates, for at most this many stall timeouts.
 _DELIVERY_STALL_TIMEOUTS = 8
-_AFTER_RECORD = (ops.SaveJob, ops.SaveUpdate, ops.DeleteUpdate)
+_AFTER_RECORD = (ops.SaveJob, ops.SaveUpdate, ops.SendUpdate, ops.DeleteUpdate)
 """Operations that start only once the record is durable, so that no crash leaves the record behind them."""
 
 

@@ -6,15 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fedlap.client.interfaces import PendingUpdate
-from fedlap.client.state.operations import (
-    DeleteUpdate,
-    EncodeUpdate,
-    Ended,
-    Operation,
-    SaveUpdate,
-    SendUpdate,
-    Sleep,
-)
+from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SendUpdate, Sleep
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import (
     MAX_UNQUEUED_UPLOAD_BYTES,
@@ -181,12 +173,9 @@ class Upload:
         return self.local_operation or (self.delivery.operation if self.delivery else None)
 
     @property
-    def may_be_sent(self) -> bool:
-        """From its encoding, so that the record is durable before the first request."""
-        operation = self.local_operation
-        if isinstance(operation, EncodeUpdate):
-            return operation.metadata is not None
-        return isinstance(operation, SaveUpdate | None) or self.unanswered_count > 0
+    def may_be_stale(self) -> bool:
+        """It holds from before the first request, which waits for the record, until the outcome is known."""
+        return self.delivery is not None and (self.local_operation is None or self.unanswered_count > 0)
 
     def advance(
         self,
