@@ -8,12 +8,14 @@ from msgspec.structs import replace
 from fedlap.aggregation.privacy.accounting import compute_epsilon, compute_max_cost
 from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.aggregation.sizing.planning import describe_privacy
+from fedlap.client.bootstrap import restrict_enrolment
 from fedlap.client.interfaces import JobCharges, PrivacyLedger
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.coordinator.api.planning_inputs import fetch_policy
 from fedlap.operations.custody.key_holders import PolicyOptions
 from fedlap.operations.job_control.job_file import choose_default_policy
 from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -115,6 +117,34 @@ def test_the_client_keeps_each_period_s_budget_by_itself(spent_periods, periods,
     account = PrivacyAccount(chain, enrolment, ledger)
 
     assert account.violation is None and account.can_afford(1) == can_afford
+
+
+@pytest.mark.parametrize("issued_period", [None, "quarter", "year"])
+@pytest.mark.xfail(strict=True, reason="the file's period always wins")
+def test_a_client_adopts_a_longer_period_than_that_of_its_bootstrap_file(issued_period):
+    enrolment = replace(ENROLMENT, budget_period=issued_period, max_total_epsilon=8.0)
+    assert restrict_enrolment(enrolment, POLICY).budget_period == issued_period
+
+
+@pytest.mark.parametrize(
+    ("file_period", "issued_period"), [(None, "year"), ("month", "day"), ("month", "week"), ("week", "month")]
+)
+def test_a_client_adopts_no_period_that_divides_one_of_its_bootstrap_file(file_period, issued_period):
+    enrolment, limit = (
+        replace(ENROLMENT, budget_period=issued_period),
+        replace(POLICY, budget_period=file_period),
+    )
+    assert restrict_enrolment(enrolment, limit).budget_period == file_period
+
+
+@pytest.mark.xfail(strict=True, reason="it follows the eligible clients")
+async def test_the_default_delta_follows_the_enrolled_clients_and_not_the_eligible_ones():
+    async with run_planner(POLICY, enrolled_count=1_000_000) as planner:
+        for locale, indexes in (("de", range(10)), ("en", range(10, 1000))):
+            planner.record_check_ins(indexes, CheckIn(attributes={"locale": locale}))
+        job = await planner.plan_job("job", periods=("2027-01",), eligibility={"locale": "de"})
+
+    assert job.guarantee.fleet_size < 100_000 and job.guarantee.delta == 1e-7
 
 
 def test_a_change_of_the_period_forgets_no_cost_and_lifts_no_limit():

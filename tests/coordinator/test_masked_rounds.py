@@ -239,6 +239,33 @@ async def test_stricter_policy_pauses_a_running_job_until_it_is_relaxed(tmp_path
             )
 
 
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        (PolicyOptions(allow_plain_updates=False), "does not allow plain updates"),
+        (PolicyOptions(max_total_epsilon=8), "does not allow plain updates"),
+        (PolicyOptions(min_sum_size=4), "below the minimum sum size 4"),
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="only masked jobs are checked")
+async def test_stricter_policy_pauses_a_plain_job_which_runs_without_key_holders(tmp_path, options, reason):
+    tasks, holders = {}, tmp_path / "key-holders"
+    async with (
+        run_servers(tmp_path, lambda node_id: tasks.update({node_id: asyncio.current_task()})) as operator,
+        run_clients(tmp_path, create_trainers()),
+    ):
+        await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000, secure_aggregation=False))
+        tasks["key-holder-1"].cancel()
+        await asyncio.wait([tasks["key-holder-1"]])
+        version = (await operator.get_job("tiny")).latest_version
+        await wait_for_status(operator, "tiny", lambda status: status.latest_version > version + 2)
+        change_policy(holders, options)
+        async with run_tasks([run_key_holder(holders / "nodes" / "key-holder-1")]):
+            assert reason in (await wait_for_phase(operator, "tiny", "paused")).reason
+            await operator.control_job("tiny", "resume")
+            assert reason in (await wait_for_phase(operator, "tiny", "paused")).reason
+
+
 async def test_uploads_of_a_job_that_the_key_holders_refuse_show_no_failed_link(tmp_path, monkeypatch):
     delays, get_progress = [], OpenRound.get_progress
 

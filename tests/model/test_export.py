@@ -10,7 +10,9 @@ from safetensors.torch import load_file, save_file
 from fedlap import operations
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.history import SNAPSHOT_INTERVAL, list_version_blobs, rebuild_revision
+from fedlap.model.importer import import_checkpoint
 from fedlap.model.provenance import HISTORY_DIRECTORY_NAME, PROVENANCE_FILE_NAME, verify_export
+from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
 from fedlap.protocol.privacy import PLAIN_PRIVACY
 from tests.support.checkpoints import create_checkpoint
@@ -40,6 +42,12 @@ def test_every_revision_is_rebuilt(tmp_path):
             )
     with pytest.raises(NotFoundError, match="versions 0 to 7, not 8"):
         rebuild_revision(job.chain, 0, 8, job.store.read_blob)
+
+
+@pytest.mark.xfail(strict=True, reason="only the provenance file has it")
+def test_export_names_its_origin_without_the_provenance_file(job, tmp_path):
+    (directory := job.export_version(5, tmp_path / "export")).joinpath(PROVENANCE_FILE_NAME).unlink()
+    assert import_checkpoint(directory, compute_chunks_digest).layout.origin == "job@5"
 
 
 def test_exports_verify_with_and_without_history(job, tmp_path):

@@ -36,6 +36,22 @@ def test_unstated_default_keeps_a_cluster_on_loopback(tmp_path, run_command, opt
     assert (policy.min_sum_size, policy.job_epsilon) == (100, 8)
 
 
+@pytest.mark.parametrize("option", [("--max-total-epsilon", 30), ("--budget-period", "month")])
+@pytest.mark.parametrize("is_set_later", [False, True])
+@pytest.mark.xfail(strict=True, reason="the total limit hides the demo value")
+def test_total_limit_does_not_state_max_epsilon(tmp_path, run_command, option, is_set_later):
+    run_command(
+        "cluster", "init", "--coordinators", 1, "--min-sum-size", 100, *(() if is_set_later else option)
+    )
+    if is_set_later:
+        run_command("key-holder", "set-policy", *option, "--directory", tmp_path / "key-holders")
+    with pytest.raises(ConflictError, match=r"\(max_epsilon\) is for loopback only") as error:
+        run_command(*LEAVE_LOOPBACK)
+    follow_remedy(run_command, error, tmp_path / "key-holders")
+    run_command(*LEAVE_LOOPBACK)
+    assert create_access_profile(tmp_path, "device", "phone").privacy.max_epsilon == 8
+
+
 def test_stated_weak_term_may_leave_loopback(tmp_path, run_command):
     run_command("cluster", "init", "--coordinators", 1, "--min-sum-size", 100, "--max-epsilon", "inf")
     run_command(*LEAVE_LOOPBACK)

@@ -3,7 +3,9 @@
 import time
 
 import pytest
+from typer.testing import CliRunner
 
+from fedlap.cli.main import app
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.trainer import ChatTrainer
@@ -30,6 +32,11 @@ def time_zone(request):
         ("2027-01-31 23:59:59.999999999", ["2027-01"]),
         ("2027-01-01", ["2027-01"]),
         ("2027-01-01T00:30:00+01:00", ["2026-12"]),
+        pytest.param(
+            "2027-01-15t10:00:00z",
+            ["2027-01"],
+            marks=pytest.mark.xfail(strict=True, reason="lowercase z is refused"),
+        ),
         (1801439999.5, ["2027-01"]),
         (1801440000, ["2027-02"]),
         (None, ["undated"]),
@@ -88,3 +95,14 @@ def test_a_client_without_a_chat_of_the_period_takes_part_with_zeros(tmp_path, c
     assert (trainer.evaluate_held_out() is not None) == is_read
     trainer.start_round(0, 0)
     assert trainer.train_step() == is_read == trainer.finish_round().delta.any()
+
+
+@pytest.mark.xfail(strict=True, reason="eval ignores created_at")
+def test_eval_describes_the_days_of_its_chats(tmp_path):
+    times = [1801440000, "1996-01-15", 1801440000000, "2027-01-15 10:00 UTC", None]
+    records = [{"messages": create_messages("a", "b"), "created_at": item} for item in times]
+    arguments = create_checkpoint(tmp_path / "model"), "--data", write_records(tmp_path / "chats", records)
+    result = CliRunner().invoke(app, ["eval", *map(str, arguments), "--samples", "0"], catch_exceptions=False)
+
+    assert "2 chats from 1996-01-15 to 2027-02-01; 1 chat without `created_at`" in result.stderr
+    assert "2 chats in no period, because `created_at` is neither" in result.stderr
