@@ -1027,7 +1027,12 @@ components:
           - {type: 'null'}
           default: null
           description: Under a budget period, the bound on a client's epsilon over all periods, in all jobs up to
-            this one.
+            this one. None if no bound is known. Without total_epsilon, as in release 0.5.0, nothing enforces it.
+        total_epsilon: {type: number, minimum: 0.01, maximum: 100.0, description: 'In a job with periods, the policy''s
+            total limit at the submission. A higher one does not apply.'}
+        origin_budget_count: {type: integer, minimum: 0, maximum: 9007199254740992, description: 'The most budgets
+            that the jobs which it continues had for the chats of one budget of this job. Release 0.5.0 did not
+            check it, so its covers_origin can be wrong after a change of the budget period.'}
       required: [epsilon]
     Comparison:
       description: What an evaluation job compares. Its version 0 is the candidate.
@@ -1642,6 +1647,7 @@ components:
           items: {$ref: '#/components/schemas/CostQuantile'}
           default: []
         absent_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
+        fleet_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         present_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         origin_entry_digests:
           anyOf:
@@ -1653,7 +1659,12 @@ components:
           type: array
           items: {type: string}
           default: []
-        max_cumulative_cost: {type: number, default: 0.0}
+        max_cumulative_cost:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: 0.0
+        origin_budget_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 1}
       required: []
     RecordedCosts:
       description: They follow from the clients' participation alone, which the coordinators see anyway.
@@ -1673,9 +1684,6 @@ components:
           type: array
           items: {type: string}
           default: []
-        budget_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
-        max_budget_cost: {type: number, default: 0.0}
-        max_cumulative_cost: {type: number, default: 0.0}
       required: []
     CostQuantile:
       description: The clients after the previous quantile, up to `last_rank`, have each spent at most `cost`.

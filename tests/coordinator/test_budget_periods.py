@@ -120,7 +120,6 @@ def test_the_client_keeps_each_period_s_budget_by_itself(spent_periods, periods,
 
 
 @pytest.mark.parametrize("issued_period", [None, "quarter", "year"])
-@pytest.mark.xfail(strict=True, reason="the file's period always wins")
 def test_a_client_adopts_a_longer_period_than_that_of_its_bootstrap_file(issued_period):
     enrolment = replace(ENROLMENT, budget_period=issued_period, max_total_epsilon=8.0)
     assert restrict_enrolment(enrolment, POLICY).budget_period == issued_period
@@ -137,7 +136,6 @@ def test_a_client_adopts_no_period_that_divides_one_of_its_bootstrap_file(file_p
     assert restrict_enrolment(enrolment, limit).budget_period == file_period
 
 
-@pytest.mark.xfail(strict=True, reason="it follows the eligible clients")
 async def test_the_default_delta_follows_the_enrolled_clients_and_not_the_eligible_ones():
     async with run_planner(POLICY, enrolled_count=1_000_000) as planner:
         for locale, indexes in (("de", range(10)), ("en", range(10, 1000))):

@@ -247,7 +247,6 @@ async def test_stricter_policy_pauses_a_running_job_until_it_is_relaxed(tmp_path
         (PolicyOptions(min_sum_size=4), "below the minimum sum size 4"),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="only masked jobs are checked")
 async def test_stricter_policy_pauses_a_plain_job_which_runs_without_key_holders(tmp_path, options, reason):
     tasks, holders = {}, tmp_path / "key-holders"
     async with (

@@ -1,6 +1,5 @@
 """No mask seed stays on a key holder's disk because an earlier release or a copy wrote its file."""
 
-import pytest
 from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.replication.storage import garbage
@@ -10,7 +9,6 @@ from tests.key_holder.service import run_key_holders
 from tests.support.cluster import provision_cluster, wait_until
 
 
-@pytest.mark.xfail(strict=True, reason="the file has no owner")
 async def test_key_holder_deletes_an_unreferenced_batch_that_it_did_not_write(tmp_path, monkeypatch):
     monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.5)
     async with run_key_holders() as former:

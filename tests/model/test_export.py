@@ -44,7 +44,6 @@ def test_every_revision_is_rebuilt(tmp_path):
         rebuild_revision(job.chain, 0, 8, job.store.read_blob)
 
 
-@pytest.mark.xfail(strict=True, reason="only the provenance file has it")
 def test_export_names_its_origin_without_the_provenance_file(job, tmp_path):
     (directory := job.export_version(5, tmp_path / "export")).joinpath(PROVENANCE_FILE_NAME).unlink()
     assert import_checkpoint(directory, compute_chunks_digest).layout.origin == "job@5"

@@ -38,7 +38,6 @@ def test_unstated_default_keeps_a_cluster_on_loopback(tmp_path, run_command, opt
 
 @pytest.mark.parametrize("option", [("--max-total-epsilon", 30), ("--budget-period", "month")])
 @pytest.mark.parametrize("is_set_later", [False, True])
-@pytest.mark.xfail(strict=True, reason="the total limit hides the demo value")
 def test_total_limit_does_not_state_max_epsilon(tmp_path, run_command, option, is_set_later):
     run_command(
         "cluster", "init", "--coordinators", 1, "--min-sum-size", 100, *(() if is_set_later else option)

@@ -32,11 +32,7 @@ def time_zone(request):
         ("2027-01-31 23:59:59.999999999", ["2027-01"]),
         ("2027-01-01", ["2027-01"]),
         ("2027-01-01T00:30:00+01:00", ["2026-12"]),
-        pytest.param(
-            "2027-01-15t10:00:00z",
-            ["2027-01"],
-            marks=pytest.mark.xfail(strict=True, reason="lowercase z is refused"),
-        ),
+        ("2027-01-15t10:00:00z", ["2027-01"]),
         (1801439999.5, ["2027-01"]),
         (1801440000, ["2027-02"]),
         (None, ["undated"]),
@@ -97,7 +93,6 @@ def test_a_client_without_a_chat_of_the_period_takes_part_with_zeros(tmp_path, c
     assert trainer.train_step() == is_read == trainer.finish_round().delta.any()
 
 
-@pytest.mark.xfail(strict=True, reason="eval ignores created_at")
 def test_eval_describes_the_days_of_its_chats(tmp_path):
     times = [1801440000, "1996-01-15", 1801440000000, "2027-01-15 10:00 UTC", None]
     records = [{"messages": create_messages("a", "b"), "created_at": item} for item in times]

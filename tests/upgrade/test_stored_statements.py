@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import upgrade_state
 from fedlap.operations.exports.export_statements import verify_statement
 from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -67,3 +69,27 @@ async def test_upgrade_keeps_an_epsilon_only_for_a_job_that_had_no_origin(
 
         await upgrade_state(store, blobs)
         assert (store.state.cluster_id, store.state.jobs) == ("cluster", (replace(job, privacy=statement),))
+
+
+@pytest.mark.parametrize("origin", [None, "first@1"])
+def test_export_of_0_5_0_verifies_and_loses_the_bounds_that_nothing_enforced(origin):
+    descriptor, _ = create_job(clients_per_round=100, periods=("2027-01",))
+    descriptor = add_masking(descriptor, PrivacyPolicy(budget_period="month"), BLANK_KEY)
+    guarantee = replace(descriptor.guarantee, cumulative_epsilon=12.2, total_epsilon=msgspec.UNSET)
+    descriptor = replace(descriptor, origin=origin, masking=replace(descriptor.masking, guarantee=guarantee))
+    statement, scope = (
+        describe_privacy(descriptor),
+        ", together with the jobs that it continues" * bool(origin),
+    )
+    stored_statement = statement.replace("Under the policy at its submission, a", "A").replace(
+        describe_guarantee(descriptor),
+        "Differential privacy per client and month, for its chats of 2027-01: epsilon 8, delta 1e-06"
+        f"{scope}. Over all periods, in all jobs up to this one, a client's epsilon is at most 12.2. "
+        f"Noise multiplier {descriptor.masking.noise_multiplier:.3g}.",
+    )
+    chain = ManifestChain(encode_message(descriptor))
+
+    verify_statement(chain, stored_statement, is_signed=True)
+    with pytest.raises(IntegrityError):
+        verify_statement(chain, stored_statement.replace("12.2", "12.1"), is_signed=True)
+    assert "12.2" not in statement and ("epsilon 8, delta" in statement) == (origin is None)

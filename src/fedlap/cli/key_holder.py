@@ -169,8 +169,11 @@ def set_policy(
         min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
     )
     typer.echo(f"{describe_policy(change_policy(directory, options))}\n{_REDEPLOY_INSTRUCTION}")
-    typer.echo("They then refuse every masked job that it forbids, running and queued ones too.")
+    typer.echo("Every job that it forbids is then refused, or paused if it runs.")
     typer.echo("Clients keep the previous policy until `fedlap key-holder enrol` enrols them again.")
+    typer.echo(
+        "A device with a bootstrap file adopts only stricter terms. For any other it needs a new file."
+    )
 
 
 @app.command("status")

@@ -240,12 +240,14 @@ def evaluate_models(
     from fedlap.storage.scratch import open_scratch_directory
 
     require_extra("train", "transformers")
+    from fedlap.training.chats.dates import describe_creation_days
     from fedlap.training.chats.files import read_chats
     from fedlap.training.chats.held_out import select_held_out_chats
     from fedlap.training.evaluation.general_prompts import read_prompts
     from fedlap.training.evaluation.models import choose_max_length, create_baseline, evaluate_model
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
+    typer.echo(describe_creation_days([chat.creation_day for chat in chats]), err=True)
     chats = select_held_out_chats(chats) if held_out else chats
     directories = {model: _locate_model(model, profile) for model in (*models, baseline) if model is not None}
     with open_scratch_directory() as scratch, open_progress_display() as display:

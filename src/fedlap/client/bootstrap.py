@@ -15,6 +15,7 @@ from fedlap.client.attestation import AttestationToken, DeviceKey
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.encoding import MessageT, compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnauthenticatedError
+from fedlap.protocol.periods import contains_whole_periods
 from fedlap.protocol.privacy import Enrolment, PrivacyPolicy
 from fedlap.runtime.retry import Backoff
 from fedlap.security.tokens import read_unverified_claims
@@ -70,13 +71,14 @@ def load_bootstrap(path: Path, attestation: DeviceKey | AttestationToken) -> Boo
 
 def restrict_enrolment(enrolment: Enrolment, limit: PrivacyPolicy) -> Enrolment:
     """Return `enrolment` with the stricter value of each term."""
+    is_period_stricter = contains_whole_periods(enrolment.budget_period, limit.budget_period)
     policy = PrivacyPolicy(
         min_sum_size=max(enrolment.min_sum_size, limit.min_sum_size),
         min_noise=max(enrolment.min_noise, limit.min_noise),
         allow_plain_updates=enrolment.allow_plain_updates and limit.allow_plain_updates,
         max_epsilon=min(enrolment.job_epsilon, limit.job_epsilon),
         max_total_epsilon=min(enrolment.total_epsilon, limit.total_epsilon),
-        budget_period=limit.budget_period,
+        budget_period=enrolment.budget_period if is_period_stricter else limit.budget_period,
         budget_start=limit.budget_start
         and enrolment.budget_start
         and max(limit.budget_start, enrolment.budget_start),

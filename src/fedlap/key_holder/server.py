@@ -18,6 +18,7 @@ from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.revocations import KeyHolderRevocations, Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import KeyHolderState, decode_state
+from fedlap.key_holder.stray_envelopes import adopt_envelope_batches
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol.errors import FedlapError, InvalidInputError
@@ -112,6 +113,7 @@ class KeyHolder:
 
     async def run(self) -> None:
         await self._receiver.store.load_files()
+        await asyncio.to_thread(adopt_envelope_batches, self._replication.blobs)
         routes = [
             *self._replication.routes,
             *self._receiver.routes,

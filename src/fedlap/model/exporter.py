@@ -77,7 +77,7 @@ def _write_model(
         else:
             _copy_blob(path, get_asset_path(directory, asset.file_name), asset.digest, asset.file_name)
     with (directory / WEIGHTS_FILE_NAME).open("wb") as file:
-        file.writelines(serialise_tensors(tensors))
+        file.writelines(serialise_tensors(tensors, f"{chain.descriptor.job_id}@{version}"))
 
 
 def _require_empty_directory(directory: Path, own_path: Path | None = None) -> None:

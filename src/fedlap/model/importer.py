@@ -18,7 +18,13 @@ from fedlap.model.gguf.checkpoint import BASE_FILE_NAME, read_gguf_checkpoint
 from fedlap.model.gguf.values import open_tensor
 from fedlap.model.partition import partition_tensors
 from fedlap.model.provenance import read_origin
-from fedlap.model.tensor_file import Chunk, StoredTensor, read_file_chunks, serialise_tensors
+from fedlap.model.tensor_file import (
+    Chunk,
+    StoredTensor,
+    read_file_chunks,
+    read_stored_origin,
+    serialise_tensors,
+)
 from fedlap.model.value_sources import FileValues
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
@@ -118,7 +124,9 @@ def import_checkpoint(
     else:
         path, source = locate_checkpoint(name_or_directory)
         tensors = list_checkpoint_tensors(path)
-        inspection, origin = Inspection(None, read_asset_files(path)), read_origin(path)
+        weight_paths = sorted({tensor.location[0] for tensor in tensors if tensor.location})
+        origin = read_origin(path) or next(filter(None, map(read_stored_origin, weight_paths)), None)
+        inspection = Inspection(None, read_asset_files(path))
     if inspect_model is not None and CONFIG_FILE_NAME in inspection.assets:
         inspection = inspect_model(inspection.assets, tensors)
     partition = partition_tensors(tensors, inspection.trainable_names)

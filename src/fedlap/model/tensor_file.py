@@ -20,6 +20,7 @@ from fedlap.protocol.errors import InvalidInputError
 Chunk = bytes | memoryview
 
 CHUNK_SIZE_BYTES = 4 * 2**20
+_ORIGIN_KEY = "fedlap.origin"
 _HEADER_LENGTH = struct.Struct("<Q")
 
 
@@ -74,13 +75,19 @@ def list_tensors(path: Path) -> list[StoredTensor]:
     return tensors
 
 
-def serialise_tensors(tensors: Iterable[StoredTensor]) -> Iterator[Chunk]:
-    """Yield a safetensors file. The bytes depend only on the set of tensors, not on their order."""
+def read_stored_origin(path: Path) -> str | None:
+    """Return the JOB@VERSION in the metadata of the valid safetensors file `path`, if it is an export."""
+    with safetensors.safe_open(path, framework="numpy") as file:
+        return (file.metadata() or {}).get(_ORIGIN_KEY)
+
+
+def serialise_tensors(tensors: Iterable[StoredTensor], origin: str | None = None) -> Iterator[Chunk]:
+    """Yield a safetensors file. The bytes do not depend on the order of `tensors`."""
     # Wider elements come first, which aligns every tensor to its element size.
     ordered_tensors = sorted(
         tensors, key=lambda tensor: (-(tensor.size_bytes // max(tensor.element_count, 1)), tensor.name)
     )
-    header: dict[str, object] = {"__metadata__": {"format": "pt"}}
+    header: dict[str, object] = {"__metadata__": {"format": "pt"} | ({_ORIGIN_KEY: origin} if origin else {})}
     offset = 0
     for tensor in ordered_tensors:
         data_offsets = [offset, offset + tensor.size_bytes]

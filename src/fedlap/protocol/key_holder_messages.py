@@ -76,6 +76,8 @@ class FleetCosts(Message, frozen=True):
     """In all jobs, with what those that have not ended reserve. Empty without a limit."""
     absent_count: Count = 0
     """Clients that were enrolled while the earlier jobs ran, and have not checked in."""
+    fleet_count: Count = 0
+    """All enrolled clients, also if the request's eligibility restricts the reply's enrolled_count."""
     present_count: Count = 0
     """Clients that have checked in."""
     origin_entry_digests: tuple[str, ...] | None = None

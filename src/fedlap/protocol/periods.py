@@ -59,6 +59,13 @@ def _list_days(name: str, length: PeriodLength) -> range:
     return range(date(year, last_month - month_count + 1, 1).toordinal(), last_day.toordinal() + 1)
 
 
+def contains_whole_periods(length: PeriodLength | None, other_length: PeriodLength | None) -> bool:
+    """Return whether each period of `other_length` lies within one of `length`. None is all chats."""
+    if length is None or other_length in (length, "day"):
+        return True
+    return (other_length, length) in (("month", "quarter"), ("month", "year"), ("quarter", "year"))
+
+
 def compute_budget_start(unix_seconds: float) -> date:
     """Return the first day whose chats a private job without periods does not read at `unix_seconds`.
 

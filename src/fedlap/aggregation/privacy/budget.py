@@ -204,7 +204,8 @@ def plan_guarantee(
             raise InvalidInputError(
                 f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
             )
-    target = FormalGuarantee(epsilon=epsilon, delta=_choose_delta(job, reply.enrolled_count, inherited))
+    delta = _choose_delta(job, max(reply.enrolled_count, reply.costs.fleet_count), inherited)
+    target = FormalGuarantee(epsilon=epsilon, delta=delta)
     plan = _choose_rounds(job, target, fleet_size, account_costs, reply)
     max_update_cost = reply.policy.min_noise**-2 if reply.policy.min_noise else math.inf
     budget_per_round = min(plan.budget_per_round, max_update_cost)

@@ -59,7 +59,8 @@ async def fetch_policy(
     the same jobs. Each group costs one request to the key holders.
     """
     key_holders = leader.key_holders
-    reply, costs, recorded = await key_holders.get_policy(), FleetCosts(), RecordedCosts()
+    reply, recorded = await key_holders.get_policy(), RecordedCosts()
+    costs = FleetCosts(fleet_count=reply.enrolled_count)
     # The state is read before the costs, so a round that commits in between counts twice, and not never.
     state, sample = leader.store.state, leader.pool.get_fleet_sample()
     reserving_jobs = await leader.blobs.load_descriptors(

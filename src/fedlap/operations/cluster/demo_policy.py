@@ -1,6 +1,5 @@
 """The weak defaults of a privacy policy on loopback, which must not reach clients on other machines."""
 
-import math
 from collections.abc import Collection
 from typing import Literal
 
@@ -19,7 +18,7 @@ def find_demo_terms(policy: PrivacyPolicy) -> tuple[DemoTerm, ...]:
     """Return the terms of `policy` that have the demo's value."""
     is_demo_value: dict[DemoTerm, bool] = {
         "min_sum_size": policy.min_sum_size == DEMO_MIN_SUM_SIZE,
-        "max_epsilon": policy.job_epsilon == math.inf,
+        "max_epsilon": policy.max_epsilon == "inf",
     }
     return tuple(term for term, is_demo in is_demo_value.items() if is_demo)
 

@@ -6,7 +6,6 @@ import math
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Literal
 
@@ -36,7 +35,7 @@ from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, Operator
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
 from fedlap.protocol.key_holder_messages import PolicyReply
-from fedlap.protocol.periods import PeriodLength, Periods
+from fedlap.protocol.periods import PeriodLength, Periods, compute_budget_start
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.security.machines import GRANT_NAME
 from fedlap.security.tokens import Identity, TokenVerifier, read_unverified_claims
@@ -69,8 +68,8 @@ class PolicyOptions:
             if policy.budget_period:
                 changes.setdefault("max_total_epsilon", policy.total_epsilon)
         elif self.budget_period and policy.budget_period is None:
-            # Jobs without periods run until the key holders restart, which this allows a day for.
-            changes["budget_start"] = datetime.now(UTC).date() + timedelta(days=2)
+            # The key holders and the clients delay it if their own clocks show that a job read later chats.
+            changes["budget_start"] = compute_budget_start(time.time())
         try:
             return msgspec.convert(msgspec.structs.asdict(policy) | changes, PrivacyPolicy)
         except msgspec.ValidationError as error:
@@ -236,6 +235,9 @@ def describe_policy(policy: PrivacyPolicy) -> str:
         terms += ["no noise unless a job sets privacy_epsilon"]
     terms += [f"at most {policy.total_epsilon:g} over all jobs"] * (policy.total_epsilon < math.inf)
     terms += [f"a new budget for the chats of each {policy.budget_period}"] * bool(policy.budget_period)
+    terms += [f"earlier jobs count against the chats before {policy.budget_start}"] * bool(
+        policy.budget_start
+    )
     allows_plain = policy.allow_plain_updates and policy.total_epsilon == math.inf
     terms += ["plain updates allowed" if allows_plain else "no plain updates"]
     warning = " Sums this small protect no one: use it for demos." * (

@@ -5,6 +5,7 @@ import io
 import json
 import logging
 import stat
+import time
 from array import array
 from collections import Counter
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.periods import Periods, parse_period
+from fedlap.protocol.periods import Periods, compute_budget_start, parse_period
 from fedlap.protocol.wording import format_count
 from fedlap.training.chats.dates import INVALID_DAY, INVALID_DAY_CAUSE
 from fedlap.training.chats.formats import Chat, parse_chat
@@ -135,6 +136,7 @@ class ChatFile:
         self._signature: tuple[int, ...] = _STALE_SIGNATURE
         self._signature = self._read_signature()
         self._periods: Periods = ()
+        self._first_skipped_day: int | None = None
         self.index = self._all_rows = np.empty(0, _INDEX_DTYPE)
         """One row per selected chat, in file order. `key` identifies the content. A change replaces it."""
         if (problem := self._build_index()) and not self.index.size:
@@ -153,11 +155,31 @@ class ChatFile:
                     "no chat has a `created_at` in the job's periods (%s), so the client sends zeros",
                     ", ".join(periods),
                 )
+        elif self._first_skipped_day is not None:
+            index = index[index["creation_day"] < self._first_skipped_day]
+            if skipped_count := self._all_rows.size - index.size:
+                logger.warning(
+                    "skipped %s with a `created_at` in the future%s",
+                    format_count(skipped_count, "chat", "chats"),
+                    "" if index.size else ", so the client sends zeros",
+                )
         index["is_held_out"] = select_held_out_keys(index["held_out_key"])
         self.index = index
 
+    def skip_future_chats(self, is_skipping: bool) -> None:
+        """Omit the chats from compute_budget_start on, for which a job without periods does not pay."""
+        day = compute_budget_start(time.time()).toordinal() if is_skipping else None
+        if day != self._first_skipped_day:
+            self._first_skipped_day = day
+            self.select_periods(self._periods)
+
+    def count_replied_chats(self) -> int:
+        """The count depends on no chat's date."""
+        return int(np.count_nonzero(self._all_rows["reply_count"]))
+
     def refresh_index(self) -> None:
         """Index the file again if it has changed. An unreadable file has no chats."""
+        self.skip_future_chats(self._first_skipped_day is not None)
         try:
             if (signature := self._read_signature()) != self._signature:
                 self._signature = signature
