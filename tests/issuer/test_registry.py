@@ -12,22 +12,9 @@ from fedlap.protocol.errors import FedlapError, ForbiddenError, UnavailableError
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH, Revocation
 from fedlap.runtime.config import load_node_config
 from fedlap.security.generations import RetiredGenerations
-from fedlap.transport.http_client import HttpClient, create_client_context
+from tests.issuer.fleet import list_accepting_nodes
 from tests.revocations.test_list import DAY_SECONDS, has_stored_entry, read_entries
 from tests.support.cluster import create_http_client, wait_until
-
-
-async def list_accepting_nodes(directory, profile):
-    """A device that a node authenticates gets 403 for the metrics."""
-    statuses = {}
-    for node_id, token in (("aggregator-1", profile.token), ("key-holder-1", profile.privacy.credential)):
-        config = load_node_config(get_node_directory(directory, node_id))
-        async with HttpClient(create_client_context(config.ca_path.read_text()), token) as http:
-            with pytest.raises(FedlapError) as caught:
-                await http.request_json("GET", config.url + "/metrics", timeout_seconds=60)
-        statuses[node_id] = caught.value.http_status
-    assert set(statuses.values()) <= {401, 403}
-    return [node_id for node_id, status in statuses.items() if status == 403]
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True])

@@ -9,6 +9,7 @@ from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import create_descriptor
+from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.key_holder.service import run_key_holders
@@ -149,6 +150,21 @@ async def test_recorded_costs_omit_other_accounts_and_revoked_clients():
         assert await holders.leader.get_costs(api.CostRequest("other")) == api.RecordedCosts()
         costs = await holders.leader.get_costs(api.CostRequest())
         assert (costs.quantiles[-1].last_rank, costs.revoked_count) == (2, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="only subject entries are omitted")
+async def test_recorded_costs_omit_revoked_devices():
+    entries = (
+        "device:client-0",
+        f"device:#{hash_client_id('client-1'):016x}",
+        "device:client-2@issuer.0000000a.1",
+    )
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await holders.accept_updates(4)
+        for entry in entries:
+            await holders.add_revocation(entry)
+        costs = await holders.leader.get_costs(api.CostRequest())
+        assert (costs.quantiles[-1].last_rank, costs.revoked_count) == (1, 3)
 
 
 async def test_record_of_0_2_0_keeps_its_revocations_and_they_add_little_to_a_round():
