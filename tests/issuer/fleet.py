@@ -41,6 +41,13 @@ async def list_accepting_nodes(directory, profile):
     return [node_id for node_id, status in statuses.items() if status == 403]
 
 
+async def wait_until_refused(directory, profile):
+    async def is_refused():
+        return not await list_accepting_nodes(directory, profile)
+
+    await wait_until(is_refused)
+
+
 async def run_command(*arguments):
     return await asyncio.to_thread(CliRunner().invoke, app, list(map(str, arguments)), catch_exceptions=False)
 

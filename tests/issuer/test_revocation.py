@@ -16,13 +16,13 @@ from tests.issuer.fleet import (
     Fleet,
     list_accepting_nodes,
     run_command,
+    wait_until_refused,
     write_release_0_5_0_registry,
 )
 from tests.revocations.test_list import request_status, run_nodes
 from tests.support.attestation import Service
 from tests.support.cluster import provision_cluster, reserve_port, wait_until
 
-XFAIL = pytest.mark.xfail(strict=True, reason="device entries expire, and match only an issuer's tokens")
 MAC_ADDRESS = "02:00:5E:10:00:01"
 
 
@@ -31,7 +31,6 @@ async def assert_enrolment_is_refused(fleet, device):
         await fleet.enrol_device(device)
 
 
-@XFAIL
 async def test_issuer_regains_its_revocations_from_the_nodes(fleet):
     async with fleet.run_issuer():
         await issuers.revoke_devices(fleet.directory, ["a"])
@@ -44,7 +43,6 @@ async def test_issuer_regains_its_revocations_from_the_nodes(fleet):
         assert await list_accepting_nodes(fleet.directory, profile) == []
 
 
-@XFAIL
 async def test_nodes_refuse_a_device_although_the_issuer_is_down(fleet):
     async with fleet.run_issuer():
         profile = await fleet.enrol_device("a")
@@ -53,7 +51,6 @@ async def test_nodes_refuse_a_device_although_the_issuer_is_down(fleet):
     assert await list_accepting_nodes(fleet.directory, profile) == []
 
 
-@XFAIL
 async def test_revocation_covers_profiles_but_no_user_of_that_name(fleet):
     stolen, other = (create_access_profile(fleet.directory, "device", name) for name in "ab")
     async with fleet.run_issuer():
@@ -65,7 +62,6 @@ async def test_revocation_covers_profiles_but_no_user_of_that_name(fleet):
     await fleet.wait_for_enrolled_count(1)
 
 
-@XFAIL
 async def test_upgrade_replicates_the_revocations_that_only_the_issuer_has(fleet):
     authority = load_authority(fleet.directory)
     profiles = [create_access_profile(fleet.directory, "device", name) for name in ("a", "b", "c")]
@@ -77,7 +73,7 @@ async def test_upgrade_replicates_the_revocations_that_only_the_issuer_has(fleet
         async with fleet.run_issuer():
             for name, profile in zip("abc", profiles, strict=True):
                 await assert_enrolment_is_refused(fleet, name)
-                assert await list_accepting_nodes(fleet.directory, profile) == []
+                await wait_until_refused(fleet.directory, profile)
             other = await fleet.enrol_device("d")
             assert len(await list_accepting_nodes(fleet.directory, other)) == 2
         fleet.delete_issuer_state()
@@ -85,10 +81,11 @@ async def test_upgrade_replicates_the_revocations_that_only_the_issuer_has(fleet
     assert await list_accepting_nodes(fleet.directory, replace(other, token=token)) == ["key-holder-1"]
 
 
-@XFAIL
 @pytest.mark.parametrize("remedy", ["revoked.txt", "lost_revocation_count"])
 async def test_new_revocation_does_not_hide_one_that_release_0_5_0_has_lost(fleet, remedy):
-    await fleet.add_revocations("before:issuer.0000000a.1", "device:recent@issuer.0000000a.2")
+    await fleet.add_revocations(
+        f"before:{fleet.get_generation_id(1)}", f"device:recent@{fleet.get_generation_id(2)}"
+    )
     for _ in range(2):
         async with fleet.run_issuer():
             await issuers.revoke_devices(fleet.directory, ["unrelated"])
@@ -106,22 +103,17 @@ async def test_new_revocation_does_not_hide_one_that_release_0_5_0_has_lost(flee
             await assert_enrolment_is_refused(fleet, name)
 
 
-@XFAIL
 async def test_running_issuer_learns_a_revocation_that_only_the_coordinators_got(fleet):
     async def is_counted():
         return (await fleet.get_status()).active_count == 0
-
-    async def is_refused():
-        return not await list_accepting_nodes(fleet.directory, profile)
 
     async with fleet.run_issuer(), open_operator_client(fleet.directory / "operator.toml") as operator:
         profile = await fleet.enrol_device("a")
         await operator.add_revocation("device:a")
         await wait_until(is_counted)
-        await wait_until(is_refused)
+        await wait_until_refused(fleet.directory, profile)
 
 
-@XFAIL
 @pytest.mark.parametrize("uses_file", [False, True])
 async def test_device_is_revoked_by_a_name_that_is_no_client_id(fleet, uses_file):
     names = [MAC_ADDRESS, "alice@example.com", "spiffe://maker/phone 1"][: 3 if uses_file else 1]
@@ -147,7 +139,6 @@ async def test_entry_or_blank_is_not_taken_for_a_name(tmp_path, name):
     assert not (directory / "revoked.txt").exists()
 
 
-@XFAIL
 @pytest.mark.parametrize(
     ("party", "node_id", "expected_text"),
     [("holders", "key-holder-1", "cluster's operator"), ("cluster", "coordinator-1", "the key holders")],
@@ -164,7 +155,6 @@ async def test_command_names_the_step_of_the_other_party(tmp_path, party, node_i
     assert f"{expected_text} must run `fedlap issuer revoke a`" in output
 
 
-@XFAIL
 def test_repeated_trust_keeps_the_omitted_options(tmp_path):
     provision_cluster(tmp_path)
     Fleet(tmp_path)
@@ -182,7 +172,6 @@ def test_repeated_trust_keeps_the_omitted_options(tmp_path):
     assert service.claims == {"is_genuine": "true", "iss": "maker"}
 
 
-@XFAIL
 def test_trust_refuses_a_change_that_would_readmit_revoked_devices(tmp_path):
     provision_cluster(tmp_path)
     (Fleet(tmp_path).issuer_directory / "revoked.txt").write_text("a\n")

@@ -12,6 +12,10 @@ from fedlap.protocol.wording import format_count
 app = typer.Typer(help="Let attested devices enrol themselves.", no_args_is_help=True)
 
 _REDEPLOY_INSTRUCTION = "Copy the issuer's directory, without `data`, to its host and restart it."
+_OTHER_PARTIES = {
+    "token": ("the cluster's operator", "token"),
+    "credential": ("the key holders", "key-holder"),
+}
 
 DirectoryOption = Annotated[
     Path,
@@ -101,13 +105,18 @@ def trust_attester(
     ] = None,
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
-    """Enrol the devices that these roots have certified, or that this service attests."""
+    """Enrol the devices that these roots have certified, or that this service attests.
+
+    An existing NAME keeps the options and claims that you omit. `distrust` removes them.
+    """
     from fedlap.operations.enrolment import issuers
 
     claims = dict(item.split("=", 1) for item in claim or () if "=" in item)
     if len(claims) < len(claim or ()):
         raise typer.BadParameter("each --claim needs NAME=VALUE, and a name of its own")
     issuers.trust_attester(directory, name, pem_file, id_field, audience, claims)
+    id_field = issuers.load_issuer_settings(directory).trusted[name].id_field
+    typer.echo(f"A device's {id_field} is its id, to which its revocation and its privacy costs belong.")
     typer.echo(_REDEPLOY_INSTRUCTION)
 
 
@@ -159,16 +168,35 @@ def show_status(directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json:
 
 @app.command("revoke")
 def revoke_devices(
-    client_id: Annotated[str | None, typer.Argument(help="The device's client id.")] = None,
-    devices: Annotated[Path | None, typer.Option(help="A file with one client id per line.")] = None,
+    client_id: Annotated[
+        str | None, typer.Argument(help="The device's client id, or the name in its attestation.")
+    ] = None,
+    devices: Annotated[Path | None, typer.Option(help="A file with one id or name per line.")] = None,
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
-    """Refuse devices at once and permanently."""
+    """Refuse devices at once and permanently, with all their tokens and credentials."""
+    from fedlap.issuer.attestation import derive_client_id
     from fedlap.operations.enrolment import issuers
-    from fedlap.operations.enrolment.client_lists import read_client_ids
+    from fedlap.operations.enrolment.client_lists import read_device_names
 
     if (client_id is None) == (devices is None):
         raise typer.BadParameter("give either a CLIENT_ID or --devices FILE")
-    client_ids = read_client_ids(devices) if devices else [str(client_id)]
-    asyncio.run(issuers.revoke_devices(directory, client_ids))
-    typer.echo(f"Revoked {format_count(len(client_ids), 'device')}.")
+    names = read_device_names(devices) if devices else [str(client_id)]
+    status = asyncio.run(issuers.revoke_devices(directory, names))
+    lines = [
+        f"{name} has the client id {item}." for name in names if (item := derive_client_id(name)) != name
+    ]
+    typer.echo("\n".join([*lines, f"Revoked {format_count(len(names), 'device')}."]))
+    if status.unknown_count:
+        typer.echo(
+            f"{status.unknown_count:,} of them never enrolled at this issuer, as far as its disk shows. "
+            "Check the spelling: it must be exactly that of the attestation.",
+            err=True,
+        )
+    if scope := issuers.find_other_party(directory):
+        party, group = _OTHER_PARTIES[scope]
+        arguments = "--devices FILE" if devices else derive_client_id(names[0])
+        typer.echo(
+            f"The other party's nodes still admit them: {party} must run `fedlap issuer revoke {arguments}` "
+            f"too, or without an issuer `fedlap {group} revoke {'' if devices else 'device:'}{arguments}`."
+        )

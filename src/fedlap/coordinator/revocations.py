@@ -60,7 +60,8 @@ class ClusterRevocations(RevocationOwner):
 
     def _validate_entry(self, entry: str) -> None:
         super()._validate_entry(entry)
-        machine_id = None if entry.startswith("subject:") else parse_machine_id(entry.partition(":")[2])
+        kind, _, value = entry.partition(":")
+        machine_id = None if kind in ("subject", "device") else parse_machine_id(value)
         if machine_id and self._own_id and machine_id.authority_id != self._own_id.authority_id:
             raise InvalidInputError(
                 f"{entry} is not revoked, because this cluster's ids have the authority "

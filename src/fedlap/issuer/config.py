@@ -8,14 +8,12 @@ import msgspec
 from fedlap.protocol.encoding import Count, Identifier
 from fedlap.protocol.issuer_messages import Lifetime, Scope
 from fedlap.protocol.privacy import Enrolment
-from fedlap.security.generations import ISSUER_NAME
-from fedlap.security.machines import MachineId
 from fedlap.security.tokens import TokenKey
 from fedlap.transport.config import HttpsUrl
 
 SETTINGS_FILE_NAME = "issuer.toml"
 REVOKED_FILE_NAME = "revoked.txt"
-"""One client id per line. `issuer revoke` writes it outside `data`, so that a replacement has it."""
+"""One client id per line. `issuer revoke` writes it, and a starting issuer revokes them all."""
 
 
 class CertificateRoots(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="certificate"):
@@ -48,7 +46,7 @@ class IssuerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     max_devices_per_hour: Annotated[int, msgspec.Meta(ge=1, le=2**53)] | None = None
     """Both limit new devices only. None is no limit."""
     lost_revocation_count: Count = 0
-    """Revocations that nobody can repeat after the loss of every copy. It counts towards the generation."""
+    """Revocations of release 0.5.0 that were repeated or given up after the loss of every copy."""
     trusted: dict[Identifier, CertificateRoots | AttestationService] = msgspec.field(default_factory=dict)
 
 
@@ -76,9 +74,6 @@ class IssuerCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     def administration_key(self) -> str:
         """The private key that signs the tokens of `fedlap issuer` commands."""
         return self.parties[min(self.parties)].private_key
-
-    def get_generation_id(self, generation: int) -> MachineId:
-        return MachineId(ISSUER_NAME, self.authority_id, generation)
 
 
 def is_issuer_directory(directory: Path) -> bool:

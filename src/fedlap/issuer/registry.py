@@ -1,4 +1,4 @@
-"""The issuer's database of enrolled and revoked devices. A call's cost does not depend on their number."""
+"""The issuer's database of enrolled and revoked devices. An enrolment's cost is independent of its size."""
 
 import contextlib
 import math
@@ -8,6 +8,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.issuer.config import IssuerSettings
 from fedlap.protocol.encoding import decode_message, encode_message
@@ -15,15 +17,21 @@ from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.ledger_messages import hash_client_id
 
+Hashes = NDArray[np.uint64]
+"""Results of hash_client_id."""
+
 REGISTRY_FILE_NAME = "devices.sqlite"
 _ACTIVE_DAY_COUNT = 30
 _HOUR_SECONDS = 3600
+_ROW_KEY_OFFSET = 2**63
+# upgraded_v2 has the rows that release 0.5.0 left in revoked_v1.
 # A device's `day` is that of its latest renewal, or 0 once it is revoked.
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS devices_v1 (hash INTEGER PRIMARY KEY, day INTEGER);
     CREATE TABLE IF NOT EXISTS revoked_v1 (hash INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS upgraded_v2 AS SELECT hash FROM revoked_v1;
     CREATE TABLE IF NOT EXISTS day_counts_v1 (day INTEGER PRIMARY KEY, count INTEGER);
     CREATE TABLE IF NOT EXISTS counters_v1 (id INTEGER PRIMARY KEY, content BLOB);
     CREATE TRIGGER IF NOT EXISTS count_enrolment AFTER INSERT ON devices_v1 BEGIN
@@ -49,15 +57,10 @@ class Counters(msgspec.Struct):
     min_active_count: int = 0
     loss_day: int = 0
     """The active count from before the latest loss holds until its devices have had the time to renew."""
-    retired_generation: int = 0
-    """The tokens of all earlier generations have had their lifetime."""
-    pending_generation: int = 0
-    pending_seconds: float = 0.0
-    """The uptime after which `pending_generation` becomes `retired_generation`."""
 
 
 def compute_row_key(client_id: str) -> int:
-    return hash_client_id(client_id) - 2**63
+    return hash_client_id(client_id) - _ROW_KEY_OFFSET
 
 
 def get_day() -> int:
@@ -78,12 +81,8 @@ class DeviceRegistry:
     def close(self) -> None:
         self._connection.close()
 
-    @property
-    def generation(self) -> int:
-        return self.counters.revoked_count + self._settings.lost_revocation_count
-
-    def admit_device(self, client_id: str, was_enrolled: bool, refusal: str | None) -> int:
-        """Record an enrolment or a renewal, and return its generation.
+    def admit_device(self, client_id: str, was_enrolled: bool, refusal: str | None) -> None:
+        """Record an enrolment or a renewal.
 
         With `was_enrolled`, a device without a row is not new. A new one is refused if there is a `refusal`.
         """
@@ -93,7 +92,7 @@ class DeviceRegistry:
                 raise ForbiddenError(f"the device {client_id} is revoked")
             if execute("SELECT 1 FROM devices_v1 WHERE hash = ?", (key,)).fetchone():
                 execute("UPDATE devices_v1 SET day = ? WHERE hash = ? AND day != ?", (day, key, day))
-                return self.generation
+                return
             if not was_enrolled:
                 self._enforce_limits(refusal)
                 counters.rate_debt += 1
@@ -102,13 +101,27 @@ class DeviceRegistry:
             else:
                 counters.device_count += 1
             execute("INSERT INTO devices_v1 VALUES (?, ?)", (key, day))
-        return self.generation
 
-    def revoke_devices(self, client_ids: Iterable[str]) -> None:
-        rows = zip(sorted(map(compute_row_key, client_ids)))
+    def revoke_hashes(self, client_hashes: Iterable[int]) -> None:
+        rows = ((client_hash - _ROW_KEY_OFFSET,) for client_hash in sorted(client_hashes))
         with self._open_transaction() as counters:
             statement = "INSERT INTO revoked_v1 VALUES (?) ON CONFLICT (hash) DO NOTHING"
             counters.revoked_count += self._connection.executemany(statement, rows).rowcount
+
+    def list_revoked_hashes(self) -> tuple[Hashes, Hashes]:
+        """Return all of them, and those that release 0.5.0 stored."""
+
+        def read_table(name: str) -> Hashes:
+            rows = self._connection.execute(f"SELECT hash FROM {name}")
+            return np.fromiter((key + _ROW_KEY_OFFSET for (key,) in rows), np.uint64)
+
+        with self._convert_errors():
+            return read_table("revoked_v1"), read_table("upgraded_v2")
+
+    def count_unknown_devices(self, client_ids: Iterable[str]) -> int:
+        query, execute = "SELECT 1 FROM devices_v1 WHERE hash = ?", self._connection.execute
+        with self._convert_errors():
+            return sum(not execute(query, (compute_row_key(item),)).fetchone() for item in client_ids)
 
     def count_devices(self) -> IssuerCounts:
         first_day, counters = get_day() - _ACTIVE_DAY_COUNT, self.counters
@@ -117,7 +130,7 @@ class DeviceRegistry:
             active_count = int(self._connection.execute(query, (first_day,)).fetchone()[0])
         min_count = counters.min_active_count if counters.loss_day >= first_day else 0
         active_count = min(max(active_count, min_count), active_count + counters.lost_count)
-        return IssuerCounts(counters.device_count, active_count, self.generation)
+        return IssuerCounts(counters.device_count, active_count)
 
     def record_loss(self, recorded: IssuerCounts) -> int:
         """Count the devices that only the key holders' `recorded` counts include, and return their number."""
@@ -134,12 +147,6 @@ class DeviceRegistry:
         rate = (self._settings.max_devices_per_hour or math.inf) / _HOUR_SECONDS
         with self._open_transaction() as counters:
             counters.rate_debt = max(0.0, counters.rate_debt - rate * seconds)
-            counters.pending_seconds = max(counters.pending_seconds - seconds, 0.0)
-            if not counters.pending_seconds:
-                counters.retired_generation = counters.pending_generation
-                if counters.pending_generation < self.generation:
-                    counters.pending_generation = self.generation
-                    counters.pending_seconds = self._settings.lifetime_seconds
 
     def find_exceeded_cap(self) -> str | None:
         if (limit := self._settings.max_devices) is None or self.counters.device_count < limit:

@@ -15,15 +15,16 @@ from fedlap.issuer.registry import REGISTRY_FILE_NAME, DeviceRegistry
 from fedlap.issuer.reporter import Reporter
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.errors import ForbiddenError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.protocol.revocation_messages import MAX_MESSAGE_SIZE_BYTES
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.runtime.cpus import count_usable_cpus
 from fedlap.runtime.server import create_monitoring_routes
 from fedlap.security.credentials import CredentialIssuer
-from fedlap.security.generations import ISSUER_NAME, create_token_id
+from fedlap.security.machines import ISSUER_NAME
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.signing_keys import encode_public_key, load_signing_key
-from fedlap.security.tokens import TokenIssuer, TokenKey, TokenVerifier
+from fedlap.security.tokens import TokenIssuer, TokenKey, TokenVerifier, create_token_id
 from fedlap.storage.locks import lock_directory
 from fedlap.storage.toml_files import load_toml_file
 from fedlap.transport.access import PUBLIC, protect_route
@@ -46,7 +47,7 @@ async def run_issuer(directory: Path) -> None:
         contextlib.closing(DeviceRegistry(data_directory / REGISTRY_FILE_NAME, settings)) as registry,
         ThreadPoolExecutor(1, "registry") as executor,
     ):
-        registry.revoke_devices(read_revoked_ids(directory))
+        registry.revoke_hashes(map(hash_client_id, read_revoked_ids(directory)))
         issuer, address = (
             Issuer(settings, credentials, registry, executor),
             (settings.listen_host, settings.port),
@@ -71,7 +72,7 @@ class Issuer:
         executor: Executor,
     ) -> None:
         self._settings, self._credentials, self._registry = settings, credentials, registry
-        self.reporter = Reporter(credentials, registry, executor)
+        self.reporter = Reporter(settings, credentials, registry, executor)
         self._challenges = Challenges()
         self._attestations = AttestationVerifier(settings.trusted.values())
         self._signers = {
@@ -112,14 +113,14 @@ class Issuer:
         statement = api.create_statement(self._settings.url, message.scopes, message.challenge)
         client_id = self._attestations.verify_request(message, statement)
         self._challenges.record_use(message.challenge)
-        generation = await self.reporter.call_registry(
+        await self.reporter.call_registry(
             self._registry.admit_device,
             client_id,
             bool(self._registry.counters.lost_count) and self._was_enrolled(client_id, message),
             self.reporter.find_enrolment_problem() and _PUBLIC_PROBLEM,
         )
         self._replies.inc()
-        return create_response(self._create_reply(client_id, message.scopes, generation))
+        return create_response(self._create_reply(client_id, message.scopes))
 
     def _was_enrolled(self, client_id: str, message: api.EnrolmentRequest) -> bool:
         try:
@@ -127,11 +128,9 @@ class Issuer:
         except UnauthenticatedError:
             return False
 
-    def _create_reply(
-        self, client_id: str, scopes: tuple[api.Scope, ...], generation: int
-    ) -> api.EnrolmentReply:
+    def _create_reply(self, client_id: str, scopes: tuple[api.Scope, ...]) -> api.EnrolmentReply:
         credentials, seconds, token, privacy = self._credentials, self._settings.lifetime_seconds, "", None
-        token_id = create_token_id(credentials.get_generation_id(generation))
+        token_id = create_token_id()
         if "token" in scopes:
             token = self._signers["token"].issue_token("device", client_id, seconds, token_id)
         if "credential" in scopes:
@@ -143,22 +142,26 @@ class Issuer:
 
     async def _revoke_devices(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RevokedDevices, MAX_MESSAGE_SIZE_BYTES)
-        await self.reporter.call_registry(self._registry.revoke_devices, message.client_ids)
-        return await self._send_status(request)
+        registry, call_registry = self._registry, self.reporter.call_registry
+        await call_registry(registry.revoke_hashes, map(hash_client_id, message.client_ids))
+        unknown_count = await call_registry(registry.count_unknown_devices, message.client_ids)
+        return create_response(await self._get_status(unknown_count))
 
     async def _send_status(self, request: web.Request) -> web.Response:
+        return create_response(await self._get_status())
+
+    async def _get_status(self, unknown_count: int = 0) -> api.IssuerStatus:
         counts, settings = await self.reporter.call_registry(self._registry.count_devices), self._settings
-        return create_response(
-            api.IssuerStatus(
-                counts.device_count,
-                counts.active_count,
-                counts.generation,
-                self._registry.counters.lost_count,
-                settings.max_devices,
-                settings.max_devices_per_hour,
-                settings.lifetime_seconds,
-                self._list_problems(),
-            )
+        return api.IssuerStatus(
+            counts.device_count,
+            counts.active_count,
+            self._registry.counters.revoked_count,
+            self._registry.counters.lost_count,
+            settings.max_devices,
+            settings.max_devices_per_hour,
+            settings.lifetime_seconds,
+            self._list_problems(),
+            unknown_count,
         )
 
     def _list_problems(self) -> tuple[str, ...]:

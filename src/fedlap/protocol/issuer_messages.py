@@ -54,13 +54,10 @@ class IssuerCounts(Message, frozen=True):
     """Every device that was ever enrolled."""
     active_count: Count = 0
     """Those that are not revoked, and have renewed within 30 days."""
-    generation: Count = 0
-    """The number of revoked devices. Each token names the generation in which it was issued."""
 
     def merge_report(self, report: "IssuerCounts") -> "IssuerCounts":
         """A `report` from a lost or old disk lowers no count."""
-        latest = report if report.device_count >= self.device_count else self
-        return msgspec.structs.replace(latest, generation=max(self.generation, report.generation))
+        return report if report.device_count >= self.device_count else self
 
 
 class IssuerStatus(msgspec.Struct, frozen=True):
@@ -73,6 +70,8 @@ class IssuerStatus(msgspec.Struct, frozen=True):
     max_devices_per_hour: int | None
     lifetime_seconds: float
     problems: tuple[str, ...]
+    unknown_count: int = 0
+    """After a revocation: how many of its devices have no enrolment on the issuer's disk."""
 
 
 class RevokedDevices(Message, frozen=True):

@@ -9,6 +9,7 @@ from fedlap.protocol.encoding import Message
 REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> RevocationReply
 LIST_PATH = "/node/v1/revocations"  # POST ListUpdate -> ListStatus; GET -> ListStatus
 CHUNK_PATH = "/node/v1/revocations/{chunk_id}"  # GET -> Chunk
+DEVICE_ENTRIES_PATH = "/node/v1/revoked-devices"  # POST DeviceEntryRequest -> DeviceEntries, for an issuer
 RETURN_PATH = "/key-holder/v1/revocations"  # POST Chunk -> empty, once its entries are committed
 
 MAX_BATCH_LENGTH = 20_000
@@ -61,3 +62,15 @@ class ListStatus(Message, frozen=True):
     chunk_ids: tuple[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")], ...] = ()
     has_unread_files: bool = False
     """A stored chunk is unreadable, so a later status may have further ones."""
+
+
+class DeviceEntryRequest(Message, frozen=True):
+    chunk_ids: tuple[str, ...] = ()
+    """The chunks whose entries the issuer has."""
+
+
+class DeviceEntries(Message, frozen=True):
+    chunk_ids: tuple[str, ...]
+    """The whole list."""
+    entries: dict[str, tuple[str, ...]]
+    """For some of the chunks that the issuer lacks: their device: and before:issuer entries."""

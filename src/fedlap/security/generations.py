@@ -1,32 +1,39 @@
-"""Revocation entries for an issuer's tokens, which leave the list without any use of a clock.
+"""Revocation entries for devices. They are permanent, and cover every token with the role `device`.
 
-An issuer's generation is the number of devices that it has revoked, and each of its tokens names one. The
-entry device:CLIENT_ID@GENERATION refuses a device whose tokens are all of earlier generations. The entry
-before:GENERATION refuses all tokens of those generations, so it replaces such entries and readmits nothing.
+device:CLIENT_ID names the device. device:#HASH comes from an issuer's table, which has only the ids' hashes.
+
+In release 0.5.0 an issuer's tokens named its generation, the number of devices that it had revoked. Lists
+still hold that release's device:CLIENT_ID@GENERATION, which equals device:CLIENT_ID, and before:GENERATION,
+which refuses the tokens of earlier generations and replaced their device entries.
 """
 
-import secrets
+import re
 from collections.abc import Iterable
 
-from fedlap.security.machines import REPLACEMENT_PREFIX, MachineId, MachineList, parse_machine_id
+from fedlap.protocol.ledger_messages import hash_client_id
+from fedlap.security.machines import ISSUER_NAME as ISSUER_NAME
+from fedlap.security.machines import REPLACEMENT_PREFIX, MachineId, parse_machine_id
 
-ISSUER_NAME = "issuer"
-"""The name in a generation's MachineId."""
 DEVICE_PREFIX = "device:"
+HASH_PREFIX = f"{DEVICE_PREFIX}#"
+HASH_ENTRY_PATTERN = re.compile(HASH_PREFIX + "[0-9a-f]{16}")
 RETIREMENT_PREFIX = f"{REPLACEMENT_PREFIX}{ISSUER_NAME}."
 
 
-def create_token_id(generation: MachineId) -> str:
-    return f"{generation}/{secrets.token_hex(8)}"
+def create_hash_entry(client_hash: int) -> str:
+    return f"{HASH_PREFIX}{client_hash:016x}"
+
+
+def parse_client_hash(entry: str) -> int:
+    """Return the hash_client_id of the client that a device: or subject: `entry` revokes."""
+    if entry.startswith(HASH_PREFIX):
+        return int(entry.removeprefix(HASH_PREFIX), 16)
+    return hash_client_id(entry.partition(":")[2].partition("@")[0])
 
 
 def parse_generation(token_id: str) -> MachineId | None:
-    """Return None unless an issuer has created `token_id`."""
+    """Return None unless an issuer of release 0.5.0 has created `token_id`."""
     return parse_machine_id(token_id.partition("/")[0]) if token_id.startswith(f"{ISSUER_NAME}.") else None
-
-
-def create_device_entry(client_id: str, generation: MachineId) -> str:
-    return f"{DEVICE_PREFIX}{client_id}@{generation}"
 
 
 def list_lookup_keys(entries: Iterable[str]) -> list[str]:
@@ -34,34 +41,7 @@ def list_lookup_keys(entries: Iterable[str]) -> list[str]:
     return [entry.partition("@")[0] if entry.startswith(DEVICE_PREFIX) else entry for entry in entries]
 
 
-def list_token_keys(subject: str, token_id: str) -> list[str]:
+def list_token_keys(subject: str, token_id: str, is_device: bool = True) -> list[str]:
     """Return the lookup keys of the entries that revoke a client's or user's token."""
     keys = [f"token:{token_id}", f"subject:{subject}"]
-    return [*keys, DEVICE_PREFIX + subject] if token_id.startswith(f"{ISSUER_NAME}.") else keys
-
-
-class RetiredGenerations:
-    """Tells which entries the before:GENERATION entries among `entries` have made redundant."""
-
-    def __init__(self, entries: Iterable[str] = ()) -> None:
-        self._machines = MachineList()
-        self._machines.record_entries(entry for entry in entries if entry.startswith(RETIREMENT_PREFIX))
-        self.entries = self._machines.list_entries()
-        self._results: dict[str, bool] = {}
-
-    def is_redundant(self, entry: str) -> bool:
-        if not entry.startswith((DEVICE_PREFIX, RETIREMENT_PREFIX)) or entry in self.entries:
-            return False
-        if (text := entry.removeprefix(REPLACEMENT_PREFIX).rpartition("@")[2]) not in self._results:
-            generation = parse_generation(text)
-            self._results[text] = bool(
-                generation and generation <= self._machines.get_latest_id(generation._replace(serial=0))
-            )
-        return self._results[text]
-
-    def remove_redundant(self, entries: Iterable[str]) -> list[str]:
-        """The last entries fill the gaps, so that the chunks between them stay the same."""
-        marked = ["" if self.is_redundant(entry) else entry for entry in entries]
-        length = len(marked) - marked.count("")
-        last_entries = filter(None, marked[length:])
-        return [entry or next(last_entries) for entry in marked[:length]]
+    return [*keys, DEVICE_PREFIX + subject, create_hash_entry(hash_client_id(subject))] if is_device else keys

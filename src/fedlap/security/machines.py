@@ -13,6 +13,7 @@ from typing import NamedTuple
 from fedlap.protocol.errors import InvalidInputError
 
 GRANT_NAME = "grant"
+ISSUER_NAME = "issuer"
 REPLACEMENT_PREFIX = "before:"
 """The revocation entry before:ID refuses every machine that the one with that id replaces."""
 _ID_PATTERN = re.compile(r"([\w-]+)\.([0-9a-f]{8})\.(0|[1-9][0-9]*)", re.ASCII)

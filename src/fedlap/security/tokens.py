@@ -15,7 +15,12 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
 from fedlap.protocol.encoding import IDENTIFIER_SYNTAX, Identifier
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
-from fedlap.security.generations import list_token_keys, parse_generation
+from fedlap.security.generations import (
+    HASH_ENTRY_PATTERN,
+    list_lookup_keys,
+    list_token_keys,
+    parse_generation,
+)
 from fedlap.security.machines import GRANT_NAME, REPLACEMENT_PREFIX, MachineId, MachineList, parse_machine_id
 from fedlap.security.roles import NODE_ROLES, Role
 from fedlap.security.signing_keys import MIN_RSA_KEY_BITS
@@ -31,6 +36,10 @@ DECODING_ERRORS = (jwt.PyJWTError, msgspec.ValidationError, UnicodeError, Recurs
 # An issuer sets `nbf` from its own clock, and the token is used at once.
 _NOT_BEFORE_LEEWAY_SECONDS = 300
 _TOKEN_ID_SIZE_BYTES = 8
+
+
+def create_token_id() -> str:
+    return secrets.token_hex(_TOKEN_ID_SIZE_BYTES)
 
 
 def has_own_id_format(token_id: str) -> bool:
@@ -98,14 +107,19 @@ def validate_revocation(entry: str) -> None:
             f"the revocation holds a whole token: revoke token:{claims.jti} or subject:{claims.sub} instead"
         )
     kind, _, value = entry.partition(":")
+    if HASH_ENTRY_PATTERN.fullmatch(entry):
+        return
     client_id, _, generation = value.partition("@")
-    if kind == "device" and parse_generation(generation):
-        kind, value = "subject", client_id
+    if kind == "device":
+        kind, value = "subject", client_id if parse_generation(generation) else value
     if kind == "subject":
         try:
             msgspec.convert(value, Identifier)
         except msgspec.ValidationError:
-            raise InvalidInputError(f"no token can have subject {value!r} ({IDENTIFIER_SYNTAX})") from None
+            raise InvalidInputError(
+                f"no token can have subject {value!r} ({IDENTIFIER_SYNTAX}). For a device that enrols under "
+                "that name, use `fedlap issuer revoke`"
+            ) from None
     elif entry.startswith(REPLACEMENT_PREFIX):
         if parse_machine_id(value) is None:
             raise InvalidInputError(f"{value!r} is not the id that `replace` or `grant --replace` printed")
@@ -142,7 +156,7 @@ class TokenIssuer:
         set_key: str | None = None,
     ) -> str:
         expiry_unix_seconds = int(time.time() + lifetime_seconds)
-        token_id = token_id or secrets.token_hex(_TOKEN_ID_SIZE_BYTES)
+        token_id = token_id or create_token_id()
         claims = {"sub": subject, "exp": expiry_unix_seconds, "role": role, "jti": token_id}
         claims |= {name: key for name, key in (("proof_key", proof_key), ("set_key", set_key)) if key}
         try:
@@ -182,7 +196,7 @@ class TokenVerifier:
         origins: Sequence[str] = (),
         revocations: Collection[str] = (),
     ) -> None:
-        self._fixed_revocations = set(revocations)
+        self._fixed_revocations = set(list_lookup_keys(revocations))
         self.machines = MachineList()
         self.machines.record_entries(revocations)
         self._origins = list(origins)
@@ -195,7 +209,7 @@ class TokenVerifier:
     def set_revocations(
         self, entries: Container[str], require_current: Callable[[Identity], Awaitable[None]] | None = None
     ) -> None:
-        """Look revocations up in `entries`, which may change. An entry is token:ID or subject:NAME.
+        """Look revocations up in `entries`, which may change, by the keys of list_token_keys.
 
         `require_current` raises UnavailableError unless `entries` is recent enough to admit an identity.
         """
@@ -250,7 +264,8 @@ class TokenVerifier:
             generation
         ) != generation:
             return True
-        return any(map(self._has_revocation, list_token_keys(identity.subject, identity.token_id)))
+        keys = list_token_keys(identity.subject, identity.token_id, identity.role == "device")
+        return any(map(self._has_revocation, keys))
 
     def _is_machine_revoked(self, machine_id: MachineId) -> bool:
         is_replaced = self.machines.get_latest_id(machine_id) != machine_id

@@ -4,7 +4,7 @@ import csv
 import io
 import itertools
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -134,18 +134,48 @@ def _read_id_column(path: Path) -> dict[int, str]:
 
 def read_client_ids(path: Path) -> list[str]:
     """Read one client id per line, or a CSV table. Blank lines and lines that start with # are skipped."""
-    line_numbers: dict[str, int] = {}
-    for number, client_id in _read_id_column(path).items():
-        try:
-            msgspec.convert(client_id, Identifier)
-        except msgspec.ValidationError:
+    return _read_values(path, _validate_client_id)
+
+
+def read_device_names(path: Path) -> list[str]:
+    """Like read_client_ids, for the names in attestations, from which an issuer derives client ids."""
+
+    def validate_cell(cell: str) -> None:
+        validate_device_name(cell)
+        # Such a line is probably a row of a table without a header, or in another encoding.
+        if re.search(f"[{_DELIMITERS}\ufffd]", cell):
             raise InvalidInputError(
-                f"{path}, line {number}: {client_id[:80]!r} is not a client id ({IDENTIFIER_SYNTAX})"
-            ) from None
-        if line_numbers.setdefault(client_id, number) != number:
-            raise InvalidInputError(
-                f"{path}, line {number}: {client_id} repeats line {line_numbers[client_id]}"
+                f"{cell[:80]!r} has a delimiter or is not UTF-8. A table needs a column named client_id; "
+                "give a name that has a delimiter as the command's argument"
             )
+
+    return _read_values(path, validate_cell)
+
+
+def validate_device_name(name: str) -> None:
+    """Any other text has a client id, so revoking these mistakes would succeed without an effect."""
+    if not name or name != name.strip() or not name.isprintable():
+        raise InvalidInputError(f"{name[:80]!r} is empty, or has a control character or surrounding spaces")
+    if name.startswith(("token:", "subject:", "device:", "before:")) or re.match(r"eyJ[\w-]+\.eyJ", name):
+        raise InvalidInputError("expected a device's name, but got a token or an entry for `token revoke`")
+
+
+def _validate_client_id(client_id: str) -> None:
+    try:
+        msgspec.convert(client_id, Identifier)
+    except msgspec.ValidationError:
+        raise InvalidInputError(f"{client_id[:80]!r} is not a client id ({IDENTIFIER_SYNTAX})") from None
+
+
+def _read_values(path: Path, validate_cell: Callable[[str], None]) -> list[str]:
+    line_numbers: dict[str, int] = {}
+    for number, cell in _read_id_column(path).items():
+        try:
+            validate_cell(cell)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{path}, line {number}: {error}") from None
+        if line_numbers.setdefault(cell, number) != number:
+            raise InvalidInputError(f"{path}, line {number}: {cell} repeats line {line_numbers[cell]}")
     if not line_numbers:
         raise InvalidInputError(f"{path} lists no client id")
     return list(line_numbers)

@@ -12,7 +12,7 @@ from fedlap.operations.os_errors import FileError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
-from fedlap.security.generations import DEVICE_PREFIX
+from fedlap.security.generations import list_lookup_keys
 from fedlap.security.tokens import TokenClaims
 from fedlap.storage.durable import SECRET_FILE_MODE
 from fedlap.storage.locks import wait_for_directory_lock
@@ -32,7 +32,7 @@ _SCHEMA_VERSION = 2
 # The last expiry is NULL for a client from before release 0.4.0, which recorded no credentials.
 _COUNT_EXPIRIES = """
     INSERT INTO expiry_counts_v2 SELECT last_expiry, ? * count(*) FROM (
-        SELECT CASE WHEN 'subject:' || id IN revocations_v1 THEN 0 ELSE (
+        SELECT CASE WHEN 'subject:' || id IN revocations_v1 OR 'device:' || id IN revocations_v1 THEN 0 ELSE (
             SELECT max(CASE WHEN 'token:' || token_id IN revocations_v1 THEN 0 ELSE expiry END)
             FROM credentials_v1 WHERE client_id = id
         ) END AS last_expiry FROM {source} WHERE id || '' IN clients_v1
@@ -169,8 +169,11 @@ def record_revocation(directory: Path, *entries: str, chunk_ids: Iterable[str] =
     except (FileNotFoundError, PermissionError, InvalidInputError):
         return
     subjects = [entry for entry in entries if entry.startswith("subject:")]
-    others = [entry for entry in entries if not entry.startswith(("subject:", DEVICE_PREFIX))]
-    client_ids, token_ids = ([entry.partition(":")[2] for entry in group] for group in (subjects, others))
+    others = list_lookup_keys(entry for entry in entries if not entry.startswith("subject:"))
+    client_ids, token_ids = (
+        [entry.partition(":")[2] for entry in (*subjects, *others) if entry.startswith(prefixes)]
+        for prefixes in (("subject:", "device:"), "token:")
+    )
     with _change_registry(directory, client_ids, token_ids) as connection:
         _insert_rows(connection, "subject", list(zip(subjects)))
         _insert_rows(connection, "other", list(zip(others)))

@@ -9,18 +9,21 @@ import msgspec
 from msgspec.structs import replace
 
 from fedlap.issuer import config
+from fedlap.issuer.attestation import derive_client_id
 from fedlap.operations.cluster import provisioning
 from fedlap.operations.cluster.addresses import choose_listen_host
 from fedlap.operations.cluster.host_names import normalise_url, parse_address
+from fedlap.operations.enrolment.client_lists import validate_device_name
 from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.revocation_messages import MAX_BATCH_LENGTH
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME, format_public_url, format_url
 from fedlap.security.certificates import encode_certificates
-from fedlap.security.generations import ISSUER_NAME, create_device_entry
+from fedlap.security.generations import DEVICE_PREFIX
+from fedlap.security.machines import ISSUER_NAME
 from fedlap.security.pem_files import read_certificates, read_public_key
-from fedlap.security.tokens import TokenIssuer, load_public_key, validate_revocation
+from fedlap.security.tokens import TokenIssuer, load_public_key
 from fedlap.storage.durable import write_output_files
 from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file, write_toml_file
 from fedlap.transport.config import BootstrapFile, IssuerAddress, KeyHolderSection, OperatorSection
@@ -91,9 +94,18 @@ def trust_attester(
     audience: str | None = None,
     claims: Mapping[str, str] | None = None,
 ) -> None:
-    """Trust the root certificates in `pem_path`, or an attestation service's public key, as `name`."""
-    options = {"id_field": id_field, "audience": audience, "claims": claims}
-    attester: dict[str, object] = {key: value for key, value in options.items() if value}
+    """Trust the root certificates in `pem_path`, or an attestation service's public key, as `name`.
+
+    If `name` exists, it keeps the options and the claims that are omitted.
+    """
+    trusted = msgspec.to_builtins(load_issuer_settings(directory).trusted)
+    previous = trusted.get(name, {})
+    options = {
+        "id_field": id_field,
+        "audience": audience,
+        "claims": {**previous.get("claims", {}), **(claims or {})},
+    }
+    attester: dict[str, object] = previous | {key: value for key, value in options.items() if value}
     if b"PUBLIC KEY-----" in pem_path.read_bytes():
         load_public_key(public_key := read_public_key(pem_path))
         attester |= {"type": "service", "public_key": public_key}
@@ -101,7 +113,15 @@ def trust_attester(
         raise InvalidInputError(f"an audience and claims need a service's public key, which {pem_path} lacks")
     else:
         attester |= {"type": "certificate", "certificates": encode_certificates(read_certificates(pem_path))}
-    trusted = msgspec.to_builtins(load_issuer_settings(directory).trusted)
+    remedy = f"To do that anyway, first run `fedlap issuer distrust {name}`"
+    if previous and attester["type"] != previous["type"]:
+        raise ConflictError(f"{pem_path} would change the type of {name}, and its devices' ids. {remedy}")
+    is_renaming = previous and attester["id_field"] != previous["id_field"]
+    if is_renaming and config.read_revoked_ids(find_issuer_directory(directory)):
+        raise ConflictError(
+            f"the id_field of {name} is {previous['id_field']}. With {id_field}, its devices get new ids, "
+            f"without their revocations and privacy costs. {remedy}"
+        )
     _change_settings(directory, trusted=trusted | {name: attester})
 
 
@@ -140,30 +160,59 @@ async def get_issuer_status(directory: Path) -> api.IssuerStatus:
 
 
 async def revoke_devices(directory: Path, client_ids: Sequence[str]) -> api.IssuerStatus:
-    """Stop the renewals of `client_ids`, and make the nodes refuse their current tokens."""
+    """Make the parties in `directory` refuse every token of these devices, and the issuer their renewals.
+
+    Each of `client_ids` may also be the name in a device's attestation.
+    """
+    client_ids = await asyncio.to_thread(_derive_client_ids, client_ids)
     await asyncio.to_thread(_record_revoked_ids, directory, client_ids)
-    try:
-        status = await get_issuer_status(directory)
-        for start in range(0, len(client_ids), MAX_BATCH_LENGTH):
-            message = api.RevokedDevices(tuple(client_ids[start : start + MAX_BATCH_LENGTH]))
-            status = await _call_issuer(directory, "POST", api.REVOKED_DEVICES_PATH, message)
-    except UnavailableError as error:
-        raise UnavailableError(
-            f"the issuer did not answer, so repeat the command. Until then it renews the devices, unless it "
-            f"starts from a new copy of {find_issuer_directory(directory)}: {error}"
-        ) from error
-    generation = _load_credentials(directory).get_generation_id(status.revoked_count)
-    entries = [create_device_entry(client_id, generation) for client_id in client_ids]
-    for party in provisioning.load_parties(provisioning.get_issuer_owner(directory)).values():
-        async with open_operator_client(party.directory / provisioning.OPERATOR_PROFILE_NAME) as client:
+    entries = [DEVICE_PREFIX + client_id for client_id in client_ids]
+    parties = provisioning.load_parties(provisioning.get_issuer_owner(directory))
+
+    async def send_entries(scope: api.Scope) -> None:
+        party_directory = parties[scope].directory
+        async with open_operator_client(party_directory / provisioning.OPERATOR_PROFILE_NAME) as client:
             await client.send_revocations(entries)
+        if scope == "credential":
+            await asyncio.to_thread(provisioning.send_enrolled_count, party_directory)
+
+    # One party's outage must not keep the revocation from the other, or from the issuer.
+    errors = list(filter(None, await asyncio.gather(*map(send_entries, parties), return_exceptions=True)))
+    try:
+        status = await _send_revoked_ids(directory, client_ids)
+    except UnavailableError as error:
+        message = "the nodes refuse the devices, but the issuer did not answer"
+        errors.append(UnavailableError(f"{message}. It learns of them from the nodes: {error}"))
+    if errors:
+        raise errors[0]
     return status
+
+
+def find_other_party(directory: Path) -> api.Scope | None:
+    """Return the scope of the party whose list `revoke_devices` cannot reach from `directory`."""
+    directory = provisioning.get_issuer_owner(directory)
+    if "token" not in provisioning.load_parties(directory):
+        return "token"
+    return "credential" if provisioning.load_grant(directory) else None
+
+
+def _derive_client_ids(names: Sequence[str]) -> list[str]:
+    for name in names:
+        validate_device_name(name)
+    return list(map(derive_client_id, names))
+
+
+async def _send_revoked_ids(directory: Path, client_ids: Sequence[str]) -> api.IssuerStatus:
+    status, unknown_count = await get_issuer_status(directory), 0
+    for start in range(0, len(client_ids), MAX_BATCH_LENGTH):
+        message = api.RevokedDevices(tuple(client_ids[start : start + MAX_BATCH_LENGTH]))
+        status = await _call_issuer(directory, "POST", api.REVOKED_DEVICES_PATH, message)
+        unknown_count += status.unknown_count
+    return replace(status, unknown_count=unknown_count)
 
 
 @provisioning.serialise_changes
 def _record_revoked_ids(directory: Path, client_ids: Sequence[str]) -> None:
-    for client_id in client_ids:
-        validate_revocation(f"subject:{client_id}")
     path = find_issuer_directory(directory)
     lines = (f"{client_id}\n" for client_id in dict.fromkeys((*config.read_revoked_ids(path), *client_ids)))
     write_output_files({path / config.REVOKED_FILE_NAME: "".join(lines).encode()})

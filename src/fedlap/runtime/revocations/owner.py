@@ -20,7 +20,7 @@ from fedlap.protocol.log import Log
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.revocations.store import CHUNK_TIMEOUT_SECONDS, fetch_chunk
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.security.generations import RETIREMENT_PREFIX, RetiredGenerations, list_lookup_keys
+from fedlap.security.generations import DEVICE_PREFIX, list_lookup_keys
 from fedlap.security.machines import list_replacement_ids
 from fedlap.security.signed_revocations import MAX_CHUNK_LENGTH, VerifiedChunk, sign_chunk, split_entries
 from fedlap.security.tokens import validate_revocation
@@ -75,9 +75,6 @@ class RevocationOwner(abc.ABC):
         self._log = log
         self._chunks: list[VerifiedChunk] = []
         self._version = 0
-        self._retired = RetiredGenerations()
-        """From committed entries only."""
-        self._compacted_retirements: list[str] = []
         self._obsolete_ids: set[str] = set()
         self._rejected_ids: set[str] = set()
         self._sessions: dict[str, _Session] = {}
@@ -137,12 +134,11 @@ class RevocationOwner(abc.ABC):
         message = await read_message(request, api.Revocation, api.MAX_MESSAGE_SIZE_BYTES)
         if not (entries := message.entries + (() if message.entry is None else (message.entry,))):
             raise InvalidInputError("a revocation needs `entry` or `entries`")
-        is_retirement = all(entry.startswith(RETIREMENT_PREFIX) for entry in entries)
-        if get_identity(request).role == "issuer" and not is_retirement:
-            raise ForbiddenError("an issuer may revoke only its own generations")
+        if get_identity(request).role == "issuer" and not all(x.startswith(DEVICE_PREFIX) for x in entries):
+            raise ForbiddenError("an issuer may revoke only devices")
         await asyncio.to_thread(list, map(self._validate_entry, entries))
         await self._confirm_leadership()
-        await self.add_entries(entries, Actor(*get_identity(request)), is_retirement)
+        await self.add_entries(entries, Actor(*get_identity(request)))
         remaining_seconds = await self._wait_until_in_force(message.wait_seconds)
         machine_ids = set(list_replacement_ids(entries))
         later_ids = set(map(self._node.verifier.machines.get_latest_id, machine_ids)) - machine_ids
@@ -150,11 +146,9 @@ class RevocationOwner(abc.ABC):
         response.set_status(202 if remaining_seconds else 200)
         return response
 
-    async def add_entries(
-        self, entries: Collection[str], actor: Actor | None = None, should_compact: bool = False
-    ) -> None:
+    async def add_entries(self, entries: Collection[str], actor: Actor | None = None) -> None:
         """Commit and publish `entries`, even if the caller is cancelled."""
-        task = asyncio.create_task(self._change_list(entries, actor, should_compact))
+        task = asyncio.create_task(self._change_list(entries, actor))
         task.add_done_callback(lambda _: task.cancelled() or task.exception())
         await asyncio.shield(task)
 
@@ -167,23 +161,13 @@ class RevocationOwner(abc.ABC):
                 raise ForbiddenError(f"no current authority has signed its chunk {chunk.chunk_id}")
             await self.add_entries(entries)
 
-    async def _change_list(self, entries: Collection[str], actor: Actor | None, should_compact: bool) -> None:
+    async def _change_list(self, entries: Collection[str], actor: Actor | None) -> None:
         async with self._lock:
             if not self._version:
                 await self._publish_log(self._log, 0)
             if entries or self._log.head:
                 entries = await asyncio.to_thread(self._select_new_entries, entries)
                 await self._append_entries(entries, actor)
-            if should_compact and self._compacted_retirements != self._retired.entries:
-                await self._remove_redundant_entries()
-
-    async def _remove_redundant_entries(self) -> None:
-        entries = await asyncio.to_thread(self._retired.remove_redundant, self._log)
-        if len(entries) < len(self._log):
-            log = await asyncio.to_thread(Log[str]().append_packed, entries, MAX_CHUNK_LENGTH)
-            await self._commit_log(log, None)
-            await self._publish_log(log, 0)
-        self._compacted_retirements = self._retired.entries
 
     async def _append_entries(self, entries: Collection[str], actor: Actor | None) -> None:
         base = self._log
@@ -200,7 +184,6 @@ class RevocationOwner(abc.ABC):
         ):
             chunks.append(await asyncio.to_thread(sign_chunk, key, part))
             self._receiver.store.add_chunk(chunks[-1])
-            self._retired = RetiredGenerations((*self._retired.entries, *part))
         self._obsolete_ids.update(chunk.chunk_id for chunk in self._chunks)
         self._log, self._chunks, self._version = log, chunks, self._version + 1
         self._published.notify()
@@ -208,7 +191,6 @@ class RevocationOwner(abc.ABC):
     def _select_new_entries(self, entries: Collection[str]) -> list[str]:
         """The leader's store has the whole list, and perhaps more."""
         listed_entries = set[str]()
-        entries = [entry for entry in entries if not self._retired.is_redundant(entry)]
         keyed_entries = zip(entries, list_lookup_keys(entries), strict=True)
         if stored_entries := {entry for entry, key in keyed_entries if key in self._receiver.store}:
             for chunk in self._chunks:

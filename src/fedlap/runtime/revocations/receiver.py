@@ -15,7 +15,7 @@ from fedlap.runtime.node import NodeContext
 from fedlap.runtime.revocations.store import RevocationStore
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_all
-from fedlap.security.generations import list_lookup_keys
+from fedlap.security.generations import DEVICE_PREFIX, RETIREMENT_PREFIX, list_lookup_keys
 from fedlap.security.roles import NODE_ROLES
 from fedlap.security.signed_revocations import split_entries, verify_chunk
 from fedlap.security.tokens import Identity
@@ -28,6 +28,7 @@ _RETRY_AFTER_SECONDS = 0.25
 _START_TIMEOUT_SECONDS = 3.0
 _START_POLL_SECONDS = 0.01
 _SAVE_TIMEOUT_SECONDS = 1.0
+_MAX_CHUNKS_PER_REPLY = 4
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +49,8 @@ class RevocationReceiver:
             config.data_directory / DIRECTORY_NAME, authorities, node.verifier.machines
         )
         self._lease = api.Lease(time.monotonic(), -math.inf)
+        self._listed_ids: tuple[str, ...] = ()
+        """The chunks of the list that came with the lease. `store` may have others, of any authority."""
         self._missing_source_count = 0 if config.role == "aggregator" else len(config.coordinators) // 2 + 1
         """A replica with an old or empty disk must admit its peers before there is an owner."""
         self._recorded_entries: set[str] = set()
@@ -60,6 +63,7 @@ class RevocationReceiver:
             web.post(api.LIST_PATH, self._handle_update, roles=[owner_role]),
             web.get(api.LIST_PATH, self._send_part, roles=readers, is_deferrable=False),
             web.get(api.CHUNK_PATH, self._send_part, roles=readers, is_deferrable=False),
+            web.post(api.DEVICE_ENTRIES_PATH, self._send_device_entries, roles=["issuer"]),
         ]
         node.verifier.set_revocations(self, self._admit_request)
 
@@ -112,7 +116,7 @@ class RevocationReceiver:
             # A lease counts from a time that this process reported, so a delayed request extends nothing.
             lease = update.lease
             if lease and self._lease.start_time <= lease.start_time <= time.monotonic() and self._is_ready():
-                self._lease, self._recorded_entries = lease, set()
+                self._lease, self._listed_ids, self._recorded_entries = lease, update.chunk_ids, set()
                 self._changed.notify()
             if update.chunks:
                 await self.store.wait_until_saved(_SAVE_TIMEOUT_SECONDS)
@@ -134,6 +138,18 @@ class RevocationReceiver:
         if (chunk := self.store.chunks.get(chunk_id)) is None:
             raise NotFoundError("this node has no such chunk of revocations")
         return create_response(chunk.content)
+
+    async def _send_device_entries(self, request: web.Request) -> web.Response:
+        message = await read_message(request, api.DeviceEntryRequest, api.MAX_MESSAGE_SIZE_BYTES)
+        held_ids = set(message.chunk_ids)
+        chunks, prefixes = self.store.chunks, (DEVICE_PREFIX, RETIREMENT_PREFIX)
+        if not chunks.keys() >= set(self._listed_ids):
+            raise UnavailableError("the list of revocations is changing", _RETRY_AFTER_SECONDS)
+        entries = {
+            key: tuple(entry for entry in chunks[key].entries if entry.startswith(prefixes))
+            for key in [key for key in self._listed_ids if key not in held_ids][:_MAX_CHUNKS_PER_REPLY]
+        }
+        return create_response(api.DeviceEntries(self._listed_ids, entries))
 
     async def _admit_request(self, identity: Identity) -> None:
         """Return once the list suffices for the role of `identity`. Raise UnavailableError otherwise."""
