@@ -3,6 +3,7 @@
 import itertools
 import json
 import math
+from datetime import UTC, date, datetime
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -14,8 +15,9 @@ from fedlap.client import DiskStore, events
 from fedlap.client.interfaces import ClientRecord, JobCharges, PrivacyLedger, WorkShares
 from fedlap.client.state import operations as ops
 from fedlap.client.state.pacing import StepProgress
+from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.protocol.device_messages import RecordPosition, UploadReply
-from fedlap.protocol.privacy import BudgetReport, Enrolment
+from fedlap.protocol.privacy import BudgetReport, Enrolment, PrivacyPolicy
 from tests.client.machine import AGGREGATORS, Driver, create_chain
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
@@ -269,6 +271,28 @@ def test_stated_limit_covers_all_jobs_including_those_of_release_0_2_0(limit_nam
         costs.append(compute_cost(driver))
     assert costs[1] > costs[2] > costs[3] == 0
     assert 0 <= compute_max_cost(12.0) - sum(costs) < driver.chain.descriptor.guarantee.budget_per_round
+
+
+@pytest.mark.xfail(strict=True, reason="only the policy's date counts")
+def test_job_without_periods_counts_against_the_periods_that_the_client_s_clock_had_reached() -> None:
+    policy = {"budget_period": "month", "budget_start": date(2027, 1, 1)}
+    driver = Driver(create_private_chain(), enrolment=DEFAULT_ENROLMENT)
+    driver.now = datetime(2027, 3, 15, tzinfo=UTC).timestamp()
+    assert offer_every_round(driver)
+    enrolment = msgspec.structs.replace(DEFAULT_ENROLMENT, **policy)
+    for name, can_afford in (("2027-03", False), ("2027-04", True)):
+        chain = create_private_chain("next", policy=PrivacyPolicy(min_sum_size=2, **policy), periods=(name,))
+        assert PrivacyAccount(chain, enrolment, driver.record.ledger).can_afford(1) == can_afford
+
+
+@pytest.mark.xfail(strict=True, reason="only the current limit applies")
+def test_job_with_periods_keeps_the_total_limit_of_its_submission() -> None:
+    chain = create_private_chain(
+        policy=PrivacyPolicy(min_sum_size=2, budget_period="month"), periods=("undated",)
+    )
+    enrolment = msgspec.structs.replace(DEFAULT_ENROLMENT, budget_period="month", max_total_epsilon=16.0)
+    account = PrivacyAccount(chain, enrolment, PrivacyLedger(compute_max_cost(8.0)))
+    assert account.violation is None and not account.can_afford(1)
 
 
 def test_exhausted_budget_of_a_stored_job_does_not_end_a_client_that_waits_for_a_job() -> None:

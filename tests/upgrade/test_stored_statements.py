@@ -1,6 +1,8 @@
 """A leader corrects the privacy statements that earlier releases stored."""
 
 import json
+from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
@@ -16,7 +18,7 @@ from fedlap.aggregation.sizing.planning import (
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
-from fedlap.coordinator.upgrade import upgrade_state
+from fedlap.coordinator.upgrade import complete_job_records, upgrade_state
 from fedlap.operations.exports.export_statements import verify_statement
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import IntegrityError
@@ -93,3 +95,16 @@ def test_export_of_0_5_0_verifies_and_loses_the_bounds_that_nothing_enforced(ori
     with pytest.raises(IntegrityError):
         verify_statement(chain, stored_statement.replace("12.2", "12.1"), is_signed=True)
     assert "12.2" not in statement and ("epsilon 8, delta" in statement) == (origin is None)
+
+
+@pytest.mark.xfail(strict=True, reason="the record keeps its text")
+async def test_leader_corrects_the_statement_of_a_job_of_0_5_0():
+    descriptor, job = create_job(clients_per_round=100, periods=("2027-01",))
+    descriptor = add_masking(descriptor, PrivacyPolicy(budget_period="month"), BLANK_KEY)
+    guarantee = replace(descriptor.guarantee, cumulative_epsilon=12.2, total_epsilon=msgspec.UNSET)
+    descriptor = replace(descriptor, masking=replace(descriptor.masking, guarantee=guarantee))
+    job = replace(job, privacy="a client's epsilon is at most 12.2", source_versions=None)
+    blobs = SimpleNamespace(load_descriptor=mock.AsyncMock(return_value=descriptor))
+
+    (job,) = (await complete_job_records(ServiceState(jobs=(job,)), blobs)).jobs
+    assert "epsilon 8, delta 1e-06. No bound over all periods is known." in job.privacy
