@@ -273,7 +273,6 @@ def test_stated_limit_covers_all_jobs_including_those_of_release_0_2_0(limit_nam
     assert 0 <= compute_max_cost(12.0) - sum(costs) < driver.chain.descriptor.guarantee.budget_per_round
 
 
-@pytest.mark.xfail(strict=True, reason="only the policy's date counts")
 def test_job_without_periods_counts_against_the_periods_that_the_client_s_clock_had_reached() -> None:
     policy = {"budget_period": "month", "budget_start": date(2027, 1, 1)}
     driver = Driver(create_private_chain(), enrolment=DEFAULT_ENROLMENT)
@@ -285,7 +284,6 @@ def test_job_without_periods_counts_against_the_periods_that_the_client_s_clock_
         assert PrivacyAccount(chain, enrolment, driver.record.ledger).can_afford(1) == can_afford
 
 
-@pytest.mark.xfail(strict=True, reason="only the current limit applies")
 def test_job_with_periods_keeps_the_total_limit_of_its_submission() -> None:
     chain = create_private_chain(
         policy=PrivacyPolicy(min_sum_size=2, budget_period="month"), periods=("undated",)

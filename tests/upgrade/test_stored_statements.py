@@ -97,7 +97,6 @@ def test_export_of_0_5_0_verifies_and_loses_the_bounds_that_nothing_enforced(ori
     assert "12.2" not in statement and ("epsilon 8, delta" in statement) == (origin is None)
 
 
-@pytest.mark.xfail(strict=True, reason="the record keeps its text")
 async def test_leader_corrects_the_statement_of_a_job_of_0_5_0():
     descriptor, job = create_job(clients_per_round=100, periods=("2027-01",))
     descriptor = add_masking(descriptor, PrivacyPolicy(budget_period="month"), BLANK_KEY)

@@ -8,6 +8,7 @@ import math
 import sys
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence, Set
 from dataclasses import dataclass
+from datetime import date
 from typing import Literal, NamedTuple, Protocol
 
 import msgspec
@@ -137,6 +138,8 @@ class JobCharges(Message, frozen=True):
     cluster_id: str = ""
     """The scope of `account`, which is a job id. If it is unknown, the cost counts in every cluster."""
     periods: Periods = ()
+    budget_start: date | None = None
+    """Without periods: compute_budget_start of the client's clock. The job has read no chat from then on."""
 
 
 class PrivacyLedger(Message, frozen=True):

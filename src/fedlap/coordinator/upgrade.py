@@ -26,6 +26,7 @@ _CONTROLLER = (
 async def complete_job_records(state: ServiceState, blobs: LocalBlobs) -> ServiceState:
     """Derive source_versions and is_interrupted, which releases until 0.5.0 did not record.
 
+    Also replace their privacy statements, which can have bounds that nothing enforced.
     The result follows from durable data alone, so it needs no record of its own.
     """
     old_ids = {job.job_id for job in state.jobs if job.source_versions is None}
@@ -53,7 +54,10 @@ async def complete_job_records(state: ServiceState, blobs: LocalBlobs) -> Servic
 async def _load_source_versions(job: JobRecord, blobs: LocalBlobs) -> JobRecord:
     """An unreadable descriptor must not stop the leader. The next leader tries again."""
     with contextlib.suppress(FedlapError):
-        return replace(job, source_versions=list_source_versions(await blobs.load_descriptor(job)))
+        descriptor = await blobs.load_descriptor(job)
+        return replace(
+            job, source_versions=list_source_versions(descriptor), privacy=describe_privacy(descriptor)
+        )
     return job
 
 

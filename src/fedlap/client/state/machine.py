@@ -92,7 +92,8 @@ class ClientMachine:
         self._actions: list[ops.Action] = []
 
     def handle(self, event: ops.Input, snapshot: ops.Snapshot) -> list[ops.Action]:
-        job = self.job
+        if (job := self.job) is not None:
+            job.privacy.record_time(snapshot.unix_time)
         match event:
             case ops.Ended() if event.operation in self._running:
                 del self._running[event.operation]

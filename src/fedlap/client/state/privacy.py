@@ -12,7 +12,7 @@ from fedlap.client.interfaces import UNKNOWN_COST, JobCharges, PrivacyLedger
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.periods import BudgetScope
+from fedlap.protocol.periods import BudgetScope, compute_budget_start, delay_budget_start
 from fedlap.protocol.privacy import FULL_NORM_FACTOR, BudgetReport, Enrolment
 from fedlap.security.tokens import read_unverified_claims
 
@@ -52,7 +52,10 @@ class PrivacyAccount:
         self._remaining_cost = math.inf
         self._max_total_cost = compute_max_cost(enrolment.total_epsilon) if enrolment else math.inf
         self._limit_name = ""
-        self._scope = BudgetScope(job.spec.periods, enrolment.budget_start if enrolment else None)
+        recorded_starts = (item.budget_start for item in ledger.jobs.values())
+        budget_start = delay_budget_start(enrolment.budget_start if enrolment else None, recorded_starts)
+        self._scope = BudgetScope(job.spec.periods, budget_start)
+        self._latest_unix_time = 0.0
         self._refused_rounds: set[int] = set()
         if enrolment is None or self.violation is not None or (guarantee := job.guarantee) is None:
             return
@@ -63,18 +66,23 @@ class PrivacyAccount:
             for item in (ledger.jobs | {digest: self._charges}).values()
             if item.account == guarantee.account and len({item.cluster_id, cluster_id} - {""}) <= 1
         )
+        max_total_cost = compute_max_cost(guarantee.limit_total_epsilon(enrolment.total_epsilon))
         self._remaining_cost, self._limit_name = min(
             (
                 compute_max_cost(guarantee.epsilon, guarantee.delta) - account_cost,
                 "the job's privacy_epsilon",
             ),
-            (self._max_total_cost - self._sum_total_cost(), "the policy's max_total_epsilon"),
+            (max_total_cost - self._sum_total_cost(), "the policy's max_total_epsilon"),
         )
         if ledger.spent_cost >= UNKNOWN_COST:
             self._remaining_cost, self._limit_name = 0.0, "a budget whose record.json was unreadable"
 
     def compute_credential_digest(self, credential: str) -> str | None:
         return compute_digest(credential.encode()) if self._job.masking else None
+
+    def record_time(self, unix_time: float) -> None:
+        """The trainer reads chats up to the clock's day, so a later step back must not lower the charge."""
+        self._latest_unix_time = max(self._latest_unix_time, unix_time)
 
     def can_afford(self, round_number: int, pending_rounds: Iterable[int] = ()) -> bool:
         """`pending_rounds` are trained, and will be charged first."""
@@ -96,6 +104,9 @@ class PrivacyAccount:
         allowance, norm_factor = allowance.charge_round(round_number)
         cost = allowance.round_costs[round_number] - charges.round_costs.get(round_number, 0.0)
         self._remaining_cost = allowance.remaining_cost
+        if not charges.periods:
+            budget_start = compute_budget_start(self._latest_unix_time)
+            charges = replace(charges, budget_start=delay_budget_start(budget_start, [charges.budget_start]))
         self._charges = replace(charges, cost=charges.cost + cost, round_costs=dict(allowance.round_costs))
         jobs = self.ledger.jobs | {self._descriptor_digest: self._charges}
         self.ledger = PrivacyLedger(self.ledger.spent_cost + cost, jobs)

@@ -167,7 +167,7 @@ def apply_delta(
     with _stage_file(output_path) as path, provenance.open_content(delta_path) as content:
         header = decode_message(content.readline(), DeltaHeader)
         apply_delta_body(base_path, content, header, path)
-        privacy = provenance.read_statement(delta_path)
+        privacy = describe_privacy(chain.descriptor)
         provenance.write_provenance(
             chain, chain.latest_version, path, header.signature, privacy, header.digest
         )
