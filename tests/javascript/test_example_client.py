@@ -197,6 +197,13 @@ def test_faults_of_servers_proxies_and_files(tmp_path):
     assert result.returncode == 0, result.stdout
 
 
+@pytest.mark.xfail(strict=True, reason="it skips resyncs, keeps a former policy, and exits on any refusal")
+def test_resyncs_policy_changes_and_moves_between_jobs(tmp_path):
+    command = ["node", TEST_DIRECTORY / "jobs.test.mjs"]
+    result = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, timeout=600)
+    assert result.returncode == 0, result.stdout
+
+
 async def test_running_client_follows_a_stricter_policy(tmp_path):
     blobs = open_model_store(tmp_path)
     submission = JobSubmission(

@@ -1,0 +1,193 @@
+// The example client in scripted jobs. It needs no network: the transport is the service.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, writeFileSync } from "node:fs";
+import test from "node:test";
+import { setImmediate as yieldToClient } from "node:timers/promises";
+
+import { computeDigest } from "../../examples/javascript/chain.mjs";
+import { Client } from "../../examples/javascript/client.mjs";
+import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
+import * as profiles from "../../examples/javascript/profile.mjs";
+import { weightDecayTrainer } from "../../examples/javascript/trainer.mjs";
+import { RequestError } from "../../examples/javascript/transport.mjs";
+
+const OPTIONS = { timeout: 60_000 };
+const TOKEN = `a.${Buffer.from('{"sub": "phone"}').toString("base64url")}.c`;
+const ROUND_COUNT = 8;
+const AGGREGATOR = { node_id: "a", url: "https://a", incarnation: "1" };
+
+/** A plain job whose two blocks keep their bytes, so that only a resync downloads one again. */
+function createJob(id, fields = {}) {
+  const schedule = Array.from({ length: ROUND_COUNT }, (_, index) => index % 2);
+  const layout = { dtype: "bfloat16", blocks: [{ parameter_count: 64 }, { parameter_count: 64 }] };
+  const spec = { rounds: ROUND_COUNT, local_steps: 1, download: "raw" };
+  const descriptor = Buffer.from(JSON.stringify({ format_version: 5, job_id: id, spec, layout, schedule, ...fields }));
+  const job = { id, schedule, digest: computeDigest(descriptor), manifests: [], files: new Map() };
+  const addRevision = (byte) => {
+    const revision = Buffer.alloc(128, byte);
+    job.files.set(`/v1/revisions/${computeDigest(revision)}/raw`, revision);
+    return computeDigest(revision);
+  };
+  job.files.set(`/v1/blobs/${job.digest}`, descriptor);
+  const blocks = [addRevision(20), addRevision(21)];
+  for (let version = 0; version <= ROUND_COUNT; version++) {
+    const change = version ? { block: schedule[version - 1], patch_size_bytes: 1 } : null;
+    const parent = version ? computeDigest(job.manifests.at(-1)) : job.digest;
+    job.manifests.push(JSON.stringify({ job_id: id, version, parent, blocks, change }));
+  }
+  return job;
+}
+
+/** Holds each check-in and upload request until the test answers it. */
+class Service {
+  requests = [];
+  events = [];
+  outcome = null;
+
+  constructor(context, ...jobs) {
+    this.jobs = jobs;
+    const profile = { token: TOKEN, coordinator_urls: [AGGREGATOR.url], privacy: { allow_plain_updates: true } };
+    const client = new Client(profile, weightDecayTrainer, `${mkdtempSync("client-")}/ledger.json`, this);
+    client.on("downloaded", ({ block }) => this.events.push(`download ${block}`));
+    client.on("trained", ({ header }) => this.events.push(`train ${header.round}`));
+    client.on("installed", ({ version }) => this.events.push(`install ${version}`));
+    client.runJob().then(
+      (manifest) => (this.outcome = `finished ${manifest.job_id}`),
+      (error) => (this.outcome = error.message),
+    );
+    context.after(() => this.requests.forEach(({ reject }) => reject(new Error("end of the test"))));
+  }
+
+  hasStalled = () => false;
+  closeConnections() {}
+
+  async downloadFile(urls, path, maxBytes, timeoutSeconds, decodeBody) {
+    return decodeBody(this.jobs.map((job) => job.files.get(path)).find(Boolean));
+  }
+
+  requestJson(method, url, { body }) {
+    return new Promise((resolve, reject) => this.requests.push({ method, body, resolve, reject }));
+  }
+
+  async waitUntil(predicate) {
+    while (!predicate() && !this.outcome) await yieldToClient();
+    assert.ok(predicate(), this.outcome);
+  }
+
+  async takeRequest(...methods) {
+    const findIndex = () => this.requests.findIndex((item) => methods.includes(item.method));
+    await this.waitUntil(() => findIndex() >= 0);
+    return this.requests.splice(findIndex(), 1)[0];
+  }
+
+  /** Answer a check-in with `job` at `version`, or without a job. Return the request. */
+  async announce(job, version, rounds = [], { isFinished = false, ...fields } = {}) {
+    const { body, resolve } = await this.takeRequest("POST");
+    const request = JSON.parse(body);
+    const getDigest = (number) => computeDigest(job.manifests[number]);
+    const firstVersion = request.job_id === job?.id ? request.manifest_version + 1 : 0;
+    resolve({
+      is_invited: Boolean(job) && !isFinished,
+      aggregators: [AGGREGATOR],
+      open_job_ids: [request.job_id, ...Object.keys(request.other_job_rounds ?? {})].filter(
+        (id) => id && !(isFinished && id === job.id),
+      ),
+      job: job && {
+        job_id: job.id,
+        descriptor_digest: job.digest,
+        latest_version: version,
+        latest_digest: getDigest(version),
+        is_finished: isFinished,
+        manifests: job.manifests.slice(firstVersion, version + 1),
+      },
+      assignments: rounds.map((round) => {
+        const base = Math.max(round - 2, 0);
+        return { round, block: job.schedule[round - 1], base_version: base, base_digest: getDigest(base) };
+      }),
+      ...fields,
+    });
+    await this.waitUntil(() => this.outcome || this.requests.some((item) => item.method === "POST"));
+    return request;
+  }
+
+  async answerUpload(status) {
+    const request = await this.takeRequest("PUT", "GET");
+    if (status) request.resolve({ status, incarnation: AGGREGATOR.incarnation });
+    else request.reject(new RequestError("no progress"));
+    await yieldToClient();
+  }
+}
+
+const RESYNC = ["download 0", "install 3", "train 5"];
+const NO_RESYNC = RESYNC.slice(1);
+const REPLACED = { aggregators: [{ ...AGGREGATOR, incarnation: "2" }] };
+// The answers before and after the commit of round 3. Null is a lost one.
+for (const [name, answers, lateAnswers, expectedEvents, fields] of [
+  ["a received update costs no query", ["received"], [], NO_RESYNC],
+  ["an answer that is lost after the commit is queried", [], [null, "stale"], RESYNC],
+  ["an update that has counted needs no resync", [], [null, "counted"], NO_RESYNC],
+  ["an unavailable outcome counts as stale", [], [null, null], RESYNC],
+  ["a receipt does not settle an earlier request", [null, "received"], ["stale"], RESYNC],
+  ["the receipt of an aggregator that the commit omits is not trusted", ["received"], ["stale"], RESYNC, REPLACED],
+]) {
+  test(name, OPTIONS, async (context) => {
+    const job = createJob("job");
+    const service = new Service(context, job);
+    await service.announce(job, 1, [3]);
+    for (const status of answers) await service.answerUpload(status);
+    await service.waitUntil(() => service.events.includes("train 3"));
+    service.events = [];
+    await service.announce(job, 3, [5], fields);
+    for (const status of lateAnswers) await service.answerUpload(status);
+    await service.waitUntil(() => service.events.includes("train 5"));
+    assert.deepEqual(service.events, expectedEvents);
+  });
+}
+
+async function trainRound(service, job, version, round) {
+  for (let count = 0; count < 2; count++) await service.announce(job, version, [round]);
+  await service.answerUpload("received");
+}
+
+for (const [name, fields] of [
+  ["an evaluation", { comparison: {} }],
+  ["a forbidden job", { format_version: 4 }],
+]) {
+  test(`${name} beside the client's own job is declined`, OPTIONS, async (context) => {
+    const [job, otherJob] = [createJob("job"), createJob("other", fields)];
+    const service = new Service(context, job, otherJob);
+    await trainRound(service, job, 1, 3);
+    await service.announce(otherJob, 0, [1]);
+    assert.ok((await service.announce(null)).refusal);
+    await trainRound(service, job, 3, 5);
+    const request = await service.announce(job, ROUND_COUNT, [], { isFinished: true });
+    assert.deepEqual(request.declined_job_ids, ["other"]);
+    await service.waitUntil(() => service.outcome === "finished job");
+  });
+}
+
+test("the end of another job returns the client to its own, at no lower version", OPTIONS, async (context) => {
+  const [job, otherJob] = [createJob("job"), createJob("other")];
+  const service = new Service(context, job, otherJob);
+  await trainRound(service, job, 3, 5);
+  await trainRound(service, otherJob, 0, 1);
+  await service.announce(otherJob, ROUND_COUNT, [], { isFinished: true });
+  await service.waitUntil(() => service.events.includes(`install ${ROUND_COUNT}`));
+  service.events = [];
+  await trainRound(service, job, 3, 4);
+  assert.deepEqual(service.events, ["train 4"]);
+});
+
+for (const lines of ['budget_period = "month"\nbudget_start = 2027-01-01', "future_limit = 1", "max_epsilon = 2 # limit"]) {
+  test(`a renewed enrolment with ${JSON.stringify(lines)} forbids a plain job`, OPTIONS, () => {
+    const path = `${mkdtempSync("client-")}/enrolment.toml`;
+    const descriptor = { format_version: 5, spec: {} };
+    const findViolation = (text) => {
+      writeFileSync(path, `[privacy]\nallow_plain_updates = true\n${text}\nidentity_keys = ["a"]\ncredential = "c"\n`);
+      return findPolicyViolation(descriptor, profiles.readRenewedPrivacy(path));
+    };
+    assert.equal(findViolation(""), null);
+    assert.match(findViolation(lines), /budget period|cannot be read/);
+  });
+}
