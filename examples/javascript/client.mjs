@@ -21,6 +21,7 @@ const MAX_DESCRIPTOR_BYTES = 2 ** 26;
 const EXPIRED_MESSAGE = "the credential has expired: the key holders must renew it";
 const MAX_BACKOFF_SECONDS = 10;
 const MAX_SEAL_HOLD_SECONDS = 25;
+const MAX_OTHER_JOB_COUNT = 32;
 
 const getSeconds = () => performance.now() / 1000;
 
@@ -47,6 +48,10 @@ export class Client extends EventEmitter {
   #replyTime = 0;
   #aggregators = [];
   #job = null;
+  /** Every job that the client has opened, by descriptor digest, the current one last. */
+  #jobs = new Map();
+  /** That of the last job which has finished. */
+  #finalManifest = null;
   #uploadSeconds = 0;
   #credentialStatus;
 
@@ -68,12 +73,16 @@ export class Client extends EventEmitter {
     }
   }
 
-  /** Follow a renewed token or enrolment of the same client. */
-  updateProfile({ token, privacy }) {
+  /** Follow a renewed token of the same client. */
+  updateToken(token) {
     this.#transport.token = token;
+  }
+
+  /** Follow a renewed enrolment of the same client. */
+  updatePrivacy(privacy) {
     if (JSON.stringify(privacy) === JSON.stringify(this.#privacy)) return;
     this.#privacy = privacy;
-    if (this.#job) this.#applyPolicy(this.#job);
+    for (const job of this.#jobs.values()) this.#applyPolicy(job);
   }
 
   #applyPolicy(job) {
@@ -81,10 +90,18 @@ export class Client extends EventEmitter {
     const hasBudget = !job.violation && job.chain.descriptor.masking?.guarantee;
     const [totalEpsilon, clusterId] = [hasBudget && getTotalEpsilon(this.#privacy), this.#position?.cluster_id];
     job.budget = hasBudget ? new Budget(this.#ledgerPath, job.chain, totalEpsilon, clusterId) : null;
+    job.isDeclined = Boolean(job.violation);
     if (job.violation) job.uploads.clear();
   }
 
-  /** Take part until a job finishes. Return its final manifest, whose blocks are installed and verified. */
+  /** Return whether the client has trained an unended job besides `otherJob`, to which it can return. */
+  #hasOpenJob(otherJob) {
+    return [...this.#jobs.values()].some(
+      (job) => job !== otherJob && job.isOpen && !job.isDeclined && job.trainedRounds.size,
+    );
+  }
+
+  /** Take part until a job finishes and none that it has trained is open. Return the final manifest of that job. */
   async runJob() {
     try {
       return await Promise.race([
@@ -132,7 +149,8 @@ export class Client extends EventEmitter {
         timeoutSeconds: request.wait_seconds + this.#stallSeconds,
       });
       const job = this.#job;
-      const isBehind = job && reply.job?.job_id === job.id && reply.job.latest_version < job.chain.latestVersion;
+      const isSameJob = job && reply.job?.descriptor_digest === job.chain.descriptorDigest;
+      const isBehind = isSameJob && reply.job.latest_version < job.chain.latestVersion;
       if ((isBehind && !reply.job.is_finished) || isOutdated(reply, this.#position)) {
         throw new RequestError(`${this.#checkInUrl} answered from an outdated record`);
       }
@@ -157,11 +175,18 @@ export class Client extends EventEmitter {
       this.#position = reply.position;
     }
     if (reply.message) throw new Error(reply.message);
-    const isDeferred = request.budget && (reply.is_invited || reply.is_refusal_deferred);
-    if (request.refusal && !isDeferred && request.refusal.message !== EXPIRED_MESSAGE) {
-      throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
+    for (const job of this.#jobs.values()) {
+      job.isOpen = Boolean(reply.open_job_ids?.includes(job.id));
+      if (!job.isOpen && job !== this.#job) job.model.discardRevisions();
     }
-    await this.#applyReply(reply);
+    const isDeferred = request.budget && (reply.is_invited || reply.is_refusal_deferred);
+    if (this.#job && request.refusal && !isDeferred && request.refusal.message !== EXPIRED_MESSAGE) {
+      this.#job.isDeclined = true;
+      if (!this.#job.chain.descriptor.comparison && !this.#hasOpenJob(this.#job)) {
+        throw new Error(`refused job ${request.job_id}: ${request.refusal.message}`);
+      }
+    }
+    await this.#applyReply(reply, request);
     const isChainBehind = this.#job && reply.job?.latest_version > this.#job.chain.latestVersion;
     if (!reply.is_invited && !isChainBehind) await this.#sleepSeconds(reply.retry_after_seconds ?? 0);
   }
@@ -176,6 +201,7 @@ export class Client extends EventEmitter {
     const isExpired =
       job?.budget && !reply.job?.is_finished && this.#credentialStatus.isUnusable(this.#privacy.credential);
     const message = job?.violation ?? (isSpent ? "the privacy budget is spent" : isExpired ? EXPIRED_MESSAGE : null);
+    const otherJobs = [...this.#jobs.values()].filter((item) => item !== job && item.isOpen).slice(-MAX_OTHER_JOB_COUNT);
     return {
       // The aggregator defers the refusal while a round that the client has paid for is open.
       ...(message && { is_available: false, refusal: { reason: "policy", message } }),
@@ -184,32 +210,39 @@ export class Client extends EventEmitter {
       job_id: job?.id,
       manifest_version: job?.chain.latestVersion,
       pending_bytes: job?.model.computePendingBytes(),
-      is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished),
+      is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished && !job.isDeclined && !job.isCompleted),
       is_credential_refused: Boolean(job?.refusedCredential) && job.refusedCredential === this.#privacy?.credential,
       contributed_rounds: job?.contributedRounds.size,
       budget: message === EXPIRED_MESSAGE ? undefined : budget, // A report would defer the refusal.
       pace: job?.pace,
+      declined_job_ids: otherJobs.filter((item) => item.isDeclined).map((item) => item.id),
+      other_job_rounds: Object.fromEntries(otherJobs.map((item) => [item.id, item.contributedRounds.size])),
       state_tag: reply.state_tag,
       wait_seconds: (reply.next_announcement_seconds ?? this.#stallSeconds) + this.#stallSeconds / 4,
     };
   }
 
-  async #applyReply(reply) {
+  async #applyReply(reply, request) {
     const replyTime = getSeconds();
     if (reply.aggregators?.length) this.#aggregators = reply.aggregators;
-    if (reply.job && reply.job.job_id !== this.#job?.id) {
+    if (reply.job && reply.job.descriptor_digest !== this.#job?.chain.descriptorDigest) {
       this.#job = reply.is_invited ? await this.#openJob(reply) : null;
     }
     const job = this.#job;
     if (job && reply.job) {
-      for (const text of reply.job.manifests ?? []) this.emit("manifest", job.chain.appendManifest(text));
+      // After a request about another job the manifests start at version 0.
+      const firstVersion = request.job_id === job.id ? request.manifest_version + 1 : 0;
+      const manifests = firstVersion === job.chain.latestVersion + 1 ? (reply.job.manifests ?? []) : [];
+      for (const text of manifests) this.emit("manifest", job.chain.appendManifest(text));
       if (reply.job.latest_version === job.chain.latestVersion) {
         job.chain.requireDigest(reply.job.latest_version, reply.job.latest_digest);
       }
       for (const upload of job.uploads) {
         if (upload.assignment.round <= reply.job.latest_version) job.uploads.delete(upload);
-        if (!this.#aggregators.some((item) => item.incarnation === upload.incarnation))
+        if (upload.incarnation && !this.#aggregators.some((item) => item.incarnation === upload.incarnation)) {
           upload.incarnation = null;
+          upload.unansweredCount++; // The round may have closed without that aggregator.
+        }
       }
     }
     [this.#reply, this.#replyTime] = [reply, replyTime];
@@ -218,13 +251,20 @@ export class Client extends EventEmitter {
 
   async #openJob(reply) {
     const digest = reply.job.descriptor_digest;
+    const job = this.#jobs.get(digest) ?? (await this.#createJob(reply.job.job_id, digest));
+    this.#jobs.delete(digest);
+    this.#jobs.set(digest, Object.assign(job, { isOpen: true, isCompleted: false }));
+    this.#applyPolicy(job); // Another job may have changed the ledger.
+    return job;
+  }
+
+  /** `uploads` are to be delivered, and `unsettledUploads` may turn out to be stale. */
+  async #createJob(id, digest) {
     const decodeBody = (body) => (computeDigest(body) === digest ? body : null);
     const chain = new ManifestChain(await this.#downloadFile(`/v1/blobs/${digest}`, MAX_DESCRIPTOR_BYTES, decodeBody));
     const model = new Model(chain, this.#downloadFile.bind(this), this);
-    const [trainedRounds, contributedRounds, uploads] = [new Set(), new Set(), new Set()];
-    const job = { id: reply.job.job_id, chain, model, trainedRounds, contributedRounds, uploads };
-    this.#applyPolicy(job);
-    return job;
+    const [trainedRounds, contributedRounds, uploads, unsettledUploads] = [new Set(), new Set(), new Set(), new Set()];
+    return { id, chain, model, trainedRounds, contributedRounds, uploads, unsettledUploads };
   }
 
   #downloadFile(path, maxBytes, decodeBody) {
@@ -236,6 +276,10 @@ export class Client extends EventEmitter {
   /** Do the most urgent task, or wait for a reply. Return the final manifest when the job has finished. */
   async #doWork() {
     const [job, reply] = [this.#job, this.#reply];
+    const closedUpload = [...(job?.unsettledUploads ?? [])].find(
+      (item) => item.assignment.round <= job.chain.latestVersion,
+    );
+    if (closedUpload) return this.#settleUpdate(job, closedUpload);
     const upload = [...(job?.uploads ?? [])].find((item) => item.incarnation === null);
     if (upload) return this.#deliverUpdate(job, upload);
     if (job && !job.violation && reply.job?.latest_version === job.chain.latestVersion) {
@@ -251,7 +295,10 @@ export class Client extends EventEmitter {
         await job.model.loadVersion(job.chain.latestVersion);
         return null;
       }
-      if (reply.job.is_finished) return job.chain.manifests.at(-1);
+      if (reply.job.is_finished) [job.isCompleted, this.#finalManifest] = [true, job.chain.manifests.at(-1)];
+    }
+    if (this.#finalManifest && !reply.is_invited && !this.#hasOpenJob(null)) {
+      if (job?.isCompleted || !reply.job) return this.#finalManifest;
     }
     await once(this, "reply");
   }
@@ -302,7 +349,22 @@ export class Client extends EventEmitter {
     }
     const upload = new Upload(assignment, payload, this.#privacy.credential);
     if (assignment.round > job.chain.latestVersion) job.uploads.add(upload);
+    job.unsettledUploads.add(upload);
     this.emit("trained", { upload, header, delta, blocks, seconds: getSeconds() - startTime });
+  }
+
+  /** Unless an update of a committed round has counted or has had every answer, it is stale. */
+  async #settleUpdate(job, upload) {
+    job.unsettledUploads.delete(upload);
+    if (!upload.unansweredCount) return;
+    try {
+      const answer = await upload.queryOutcome(this.#transport, this.clientId, this.#aggregators, this.#stallSeconds);
+      this.emit("answered", { upload, answer });
+      if (answer.status === "counted") return;
+    } catch (error) {
+      this.emit("retry", error);
+    }
+    job.model.discardBlock(upload.assignment.block);
   }
 
   #getSecondsLeft({ round }) {

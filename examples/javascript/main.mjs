@@ -3,7 +3,7 @@
 import { parseArgs } from "node:util";
 
 import { Client } from "./client.mjs";
-import { readProfile, readRenewedProfile } from "./profile.mjs";
+import { readProfile, readRenewedPrivacy } from "./profile.mjs";
 import { weightDecayTrainer } from "./trainer.mjs";
 
 try {
@@ -14,7 +14,8 @@ try {
   const client = new Client(profile, weightDecayTrainer, values.ledger ?? `${positionals[0]}.ledger.json`);
   setInterval(() => {
     try {
-      client.updateProfile(readRenewedProfile(positionals[0], values.enrolment));
+      client.updatePrivacy(readRenewedPrivacy(values.enrolment ?? positionals[0]));
+      client.updateToken(readProfile(positionals[0], values.enrolment).token);
     } catch (error) {
       console.error(`cannot follow the profile: ${error.message}`);
     }

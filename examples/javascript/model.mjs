@@ -51,6 +51,11 @@ export class Model {
     for (const manifest of this.#chain.manifests) this.#revisions.delete(manifest.blocks[block]);
   }
 
+  /** Free the memory of a job that has ended. `version` stays, because a restore's undoing can reopen the job. */
+  discardRevisions() {
+    this.#revisions.clear();
+  }
+
   async #downloadRevision(version, block) {
     const { layout } = this.#chain.descriptor;
     const parameterCount = layout.blocks[block].parameter_count;

@@ -41,9 +41,11 @@ function hasValidParameters(masking) {
 export function findPolicyViolation(descriptor, privacy) {
   const { job_id: jobId, masking } = descriptor;
   if (!privacy) return "the profile has no [privacy] table";
+  if (privacy.error) return "the profile's [privacy] table cannot be read";
   if (descriptor.format_version !== 5) return `the job has format ${descriptor.format_version}, which no longer runs`;
   if (descriptor.comparison) return "this client does not take part in evaluation jobs";
   if (descriptor.spec.periods?.length) return "the job names periods, and this client does not date its data";
+  if (privacy.budget_period !== undefined) return "the policy has a budget period, and this client does not date its data";
   if (!masking) {
     const isAllowed = privacy.allow_plain_updates && getTotalEpsilon(privacy) === Infinity;
     return isAllowed ? null : "the policy does not allow plain updates";

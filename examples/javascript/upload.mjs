@@ -4,9 +4,23 @@ import { computeDigest } from "./chain.mjs";
 import { hashUpdate } from "./hash.mjs";
 import { RequestError } from "./transport.mjs";
 
+function rankAggregators(transport, clientId, aggregators) {
+  if (!aggregators.length) throw new RequestError("no aggregator is known");
+  const computeRank = ({ node_id: nodeId, weight = 1 }) =>
+    -Math.log1p(-parseInt(computeDigest(`${clientId}/${nodeId}`).slice(0, 8), 16) / 2 ** 32) / weight;
+  return aggregators.toSorted(
+    (first, second) =>
+      transport.hasStalled(first.url) - transport.hasStalled(second.url) ||
+      Boolean(first.is_draining) - Boolean(second.is_draining) ||
+      computeRank(first) - computeRank(second),
+  );
+}
+
 export class Upload {
   /** That of the aggregator which answered "received". Null while the update has to be sent. */
   incarnation = null;
+  /** Requests that an aggregator may refuse as stale, also long after this client has given them up. */
+  unansweredCount = 0;
   #attemptCount = 0;
 
   /** `credential` is the one in the payload's envelope, if it has one. */
@@ -19,27 +33,16 @@ export class Upload {
 
   /** Make one attempt, and return the answer with the aggregator's `nodeId`. Each gets two, unless it stalls. */
   async sendUpdate(transport, clientId, aggregators, timeoutSeconds) {
-    const computeRank = ({ node_id: nodeId, weight = 1 }) =>
-      -Math.log1p(-parseInt(computeDigest(`${clientId}/${nodeId}`).slice(0, 8), 16) / 2 ** 32) / weight;
-    const candidates = aggregators.toSorted(
-      (first, second) =>
-        transport.hasStalled(first.url) - transport.hasStalled(second.url) ||
-        Boolean(first.is_draining) - Boolean(second.is_draining) ||
-        computeRank(first) - computeRank(second),
-    );
-    if (!candidates.length) throw new RequestError("no aggregator is known");
+    const candidates = rankAggregators(transport, clientId, aggregators);
     const isRetry = this.#attemptCount > 0;
     const aggregator = candidates[(this.#attemptCount++ >> 1) % candidates.length];
-    const url = `${aggregator.url}/v1/uploads/${this.digest}`;
-    const headers = { "Fedlap-Ticket": this.assignment.ticket };
     let answer = isRetry
-      ? await transport.requestJson("GET", url, { headers, timeoutSeconds })
+      ? await this.#sendRequest(transport, "GET", aggregator, { timeoutSeconds })
       : { status: "partial" };
-    if (answer.status === "partial") {
+    if (answer.status === "partial" && !answer.retry_after_seconds) {
       const offset = answer.offset ?? 0;
-      answer = await transport.requestJson("PUT", url, {
+      answer = await this.#sendRequest(transport, "PUT", aggregator, {
         headers: {
-          ...headers,
           "Content-Type": "application/octet-stream",
           "Upload-Length": this.payload.length,
           "Upload-Offset": offset,
@@ -48,9 +51,25 @@ export class Upload {
         timeoutSeconds,
       });
     }
-    // An older round has priority, or the key holders' verdict is pending. The next attempt asks the same aggregator.
+    // An older round has priority, or a verdict or confirmation is pending. The next attempt asks the same aggregator.
     if (answer.retry_after_seconds) this.#attemptCount = (this.#attemptCount - 1) | 1;
     if (answer.status === "received" && !answer.retry_after_seconds) this.incarnation = answer.incarnation;
+    return answer;
+  }
+
+  /** Ask once what has become of the update, whose round is committed. */
+  async queryOutcome(transport, clientId, aggregators, timeoutSeconds) {
+    return this.#sendRequest(transport, "GET", rankAggregators(transport, clientId, aggregators)[0], { timeoutSeconds });
+  }
+
+  async #sendRequest(transport, method, aggregator, options) {
+    const headers = { "Fedlap-Ticket": this.assignment.ticket, ...options.headers };
+    this.unansweredCount++;
+    const url = `${aggregator.url}/v1/uploads/${this.digest}`;
+    const answer = await transport.requestJson(method, url, { ...options, headers });
+    // "partial" for a complete update means that the aggregator cannot confirm that the round is open.
+    if (["counted", "stale"].includes(answer.status)) this.unansweredCount = 0;
+    else if (answer.status !== "partial" || (answer.offset ?? 0) < this.payload.length) this.unansweredCount--;
     return { ...answer, nodeId: aggregator.node_id };
   }
 }

@@ -8,7 +8,7 @@ import { setImmediate as yieldToClient } from "node:timers/promises";
 import { computeDigest } from "../../examples/javascript/chain.mjs";
 import { Client } from "../../examples/javascript/client.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
-import * as profiles from "../../examples/javascript/profile.mjs";
+import { readRenewedPrivacy } from "../../examples/javascript/profile.mjs";
 import { weightDecayTrainer } from "../../examples/javascript/trainer.mjs";
 import { RequestError } from "../../examples/javascript/transport.mjs";
 
@@ -185,7 +185,7 @@ for (const lines of ['budget_period = "month"\nbudget_start = 2027-01-01', "futu
     const descriptor = { format_version: 5, spec: {} };
     const findViolation = (text) => {
       writeFileSync(path, `[privacy]\nallow_plain_updates = true\n${text}\nidentity_keys = ["a"]\ncredential = "c"\n`);
-      return findPolicyViolation(descriptor, profiles.readRenewedPrivacy(path));
+      return findPolicyViolation(descriptor, readRenewedPrivacy(path));
     };
     assert.equal(findViolation(""), null);
     assert.match(findViolation(lines), /budget period|cannot be read/);

@@ -197,7 +197,6 @@ def test_faults_of_servers_proxies_and_files(tmp_path):
     assert result.returncode == 0, result.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="it skips resyncs, keeps a former policy, and exits on any refusal")
 def test_resyncs_policy_changes_and_moves_between_jobs(tmp_path):
     command = ["node", TEST_DIRECTORY / "jobs.test.mjs"]
     result = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, timeout=600)
