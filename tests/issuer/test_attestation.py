@@ -10,6 +10,7 @@ from fedlap.client.bootstrap import restrict_enrolment
 from fedlap.issuer import challenges
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
+from fedlap.operations.enrolment import issuers
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.errors import ConflictError, UnauthenticatedError
 from fedlap.protocol.privacy import Enrolment, PrivacyPolicy
@@ -122,3 +123,26 @@ def test_no_term_is_weaker_than_that_of_the_bootstrap_file(max_epsilon, epsilons
     policy = restrict_enrolment(weak, PrivacyPolicy(min_noise=3, max_epsilon=max_epsilon))
     assert (policy.min_sum_size, policy.min_noise, policy.allow_plain_updates) == (100, 3, False)
     assert (policy.job_epsilon, policy.total_epsilon) == epsilons
+
+
+@pytest.mark.xfail(strict=True, reason="any common name is an id")
+async def test_default_subject_of_android_keystore_is_refused_with_the_cause(fleet):
+    async with fleet.run_issuer():
+        with pytest.raises(UnauthenticatedError, match="every Android device has"):
+            await fleet.enrol_device("Android Keystore Key")
+        assert (await fleet.get_status()).device_count == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the issuer records no keys")
+@pytest.mark.parametrize("key_indexes", [(0, 1, 0), (0, 1, 2, 3)])
+async def test_issuer_reports_an_id_that_several_devices_share(fleet, key_indexes):
+    devices = [FACTORY.certify_device("Model-X") for _ in range(4)]
+    async with fleet.run_issuer():
+        for index in key_indexes[:-1]:
+            for _ in range(3):
+                await fleet.enrol_device(devices[index])
+        assert (await fleet.get_status()).problems == ()
+    async with fleet.run_issuer():
+        await fleet.enrol_device(devices[key_indexes[-1]])
+        assert "several devices enrol as Model-X" in (await fleet.get_status()).problems[0]
+        assert (await issuers.revoke_devices(fleet.directory, ["Model-X"])).problems == ()

@@ -181,3 +181,17 @@ def test_trust_refuses_a_change_that_would_readmit_revoked_devices(tmp_path):
             issuers.trust_attester(tmp_path, name, path, id_field)
         issuers.distrust_attester(tmp_path, name)
         issuers.trust_attester(tmp_path, name, path, id_field)
+
+
+@pytest.mark.xfail(strict=True, reason="subject entries match the role issuer")
+async def test_subject_entry_leaves_the_issuer_working_and_says_so(fleet):
+    holders = fleet.directory / "key-holders"
+    for command in (
+        ("token", "--profile", fleet.directory / "operator.toml"),
+        ("key-holder", "--directory", holders),
+    ):
+        with pytest.raises(InvalidInputError, match=r"the issuer is not revoked.*rotate token"):
+            await run_command(command[0], "revoke", "subject:issuer", *command[1:])
+    async with fleet.run_issuer():
+        assert len(await list_accepting_nodes(fleet.directory, await fleet.enrol_device("a"))) == 2
+    assert await request_status(fleet.directory, "aggregator-1", "issuer") == 401

@@ -6,7 +6,7 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.operations.cluster.provisioning import ProfileIssuer
+from fedlap.operations.cluster.provisioning import ProfileIssuer, load_authority
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.security.tokens import read_unverified_claims
@@ -43,3 +43,13 @@ async def test_cluster_rejects_the_machine_ids_of_another_authority(deployment):
         for entry in (f"token:{grant_id}", f"before:{grant_id}", "before:aggregator-1.0123abcd.5"):
             with pytest.raises(InvalidInputError, match=r"not revoked.*key-holder revoke"):
                 await client.add_revocation(entry)
+
+
+@pytest.mark.xfail(strict=True, reason="any machine id is confirmed")
+async def test_key_holders_confirm_no_machine_id_of_another_authority(deployment):
+    operator_id = load_authority(deployment.directory).authority_id
+    names = "key-holder-1.0123abcd", "grant.0123abcd", "aggregator-1.0123abcd", f"key-holder-1.{operator_id}"
+    for entry in (f"{kind}:{name}.5" for name in names for kind in ("token", "before")):
+        with pytest.raises(InvalidInputError, match="revokes no machine here"):
+            await deployment.run_command("revoke", entry)
+    assert "Revoked" in await deployment.run_command("revoke", f"before:aggregator-1.{operator_id}.5")

@@ -18,7 +18,7 @@ from fedlap.operations import create_backup, open_operator_client, replace_node,
 from fedlap.operations.cluster.credential_upgrade import upgrade_credentials
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.protocol.errors import ConflictError, FedlapError, UnauthenticatedError
+from fedlap.protocol.errors import ConflictError, FedlapError, UnauthenticatedError, UnavailableError
 from fedlap.protocol.log import Log
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record, write_record
 from fedlap.runtime.config import load_node_config
@@ -177,21 +177,32 @@ async def test_revocation_covers_an_unknown_machine_that_a_fast_clock_has_dated_
         assert not is_admitted(node, get_node_directory(current, "aggregator-1"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the confirmation awaits no second copy")
-async def test_single_key_holder_keeps_a_revocation_that_no_coordinator_has_copied(tmp_path):
+@pytest.mark.xfail(strict=True, reason="the confirmation awaits no second copy")
+async def test_single_key_holder_confirms_no_revocation_that_no_coordinator_has_copied(tmp_path):
     provision_cluster(tmp_path)
     profile = create_access_profile(holders := tmp_path / "key-holders", "operator", "program")
-    async with run_nodes(tmp_path, "key-holder-1"), OperatorClient(profile) as client:
-        await client.add_revocation("subject:stolen")
-    shutil.rmtree(get_node_directory(tmp_path, "key-holder-1") / "data")
-    replace_node(holders, "key-holder-1")
 
     async def is_serving():
         return await request_status(tmp_path, "key-holder-1", "other") == 200
 
-    async with run_nodes(tmp_path, "coordinator-1", "key-holder-1"):
+    async def is_refused():
+        return await request_status(tmp_path, "key-holder-1", "stolen") == 401
+
+    async with run_nodes(tmp_path, "key-holder-1"):
         await wait_until(is_serving)
-        assert await request_status(tmp_path, "key-holder-1", "stolen") == 401
+        with pytest.raises(UnavailableError, match="no coordinator has copied"):
+            async with OperatorClient(profile, retry_seconds=0) as client:
+                await client.add_revocation("subject:stolen")
+        assert await is_refused()
+        async with run_nodes(tmp_path, "coordinator-1"), OperatorClient(profile) as client:
+            await client.add_revocation("subject:stolen")
+            assert has_stored_entry(
+                tmp_path / "nodes/coordinator-1/data/key_holder_revocations", "subject:stolen"
+            )
+    shutil.rmtree(get_node_directory(tmp_path, "key-holder-1") / "data")
+    replace_node(holders, "key-holder-1")
+    async with run_nodes(tmp_path, "coordinator-1", "key-holder-1"):
+        await wait_until(is_refused)
 
 
 async def test_single_key_holder_regains_a_revocation_that_its_directory_lacks(tmp_path):
