@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from msgspec.structs import replace
 
 from fedlap.client.bootstrap import restrict_enrolment
-from fedlap.issuer import challenges
+from fedlap.issuer import challenges, registry
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
 from fedlap.operations.enrolment import issuers
@@ -125,7 +125,6 @@ def test_no_term_is_weaker_than_that_of_the_bootstrap_file(max_epsilon, epsilons
     assert (policy.job_epsilon, policy.total_epsilon) == epsilons
 
 
-@pytest.mark.xfail(strict=True, reason="any common name is an id")
 async def test_default_subject_of_android_keystore_is_refused_with_the_cause(fleet):
     async with fleet.run_issuer():
         with pytest.raises(UnauthenticatedError, match="every Android device has"):
@@ -133,9 +132,9 @@ async def test_default_subject_of_android_keystore_is_refused_with_the_cause(fle
         assert (await fleet.get_status()).device_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the issuer records no keys")
 @pytest.mark.parametrize("key_indexes", [(0, 1, 0), (0, 1, 2, 3)])
-async def test_issuer_reports_an_id_that_several_devices_share(fleet, key_indexes):
+async def test_issuer_reports_an_id_that_several_devices_share(fleet, monkeypatch, key_indexes):
+    monkeypatch.setattr(registry, "get_day", lambda: 20_000)
     devices = [FACTORY.certify_device("Model-X") for _ in range(4)]
     async with fleet.run_issuer():
         for index in key_indexes[:-1]:

@@ -183,7 +183,6 @@ def test_trust_refuses_a_change_that_would_readmit_revoked_devices(tmp_path):
         issuers.trust_attester(tmp_path, name, path, id_field)
 
 
-@pytest.mark.xfail(strict=True, reason="subject entries match the role issuer")
 async def test_subject_entry_leaves_the_issuer_working_and_says_so(fleet):
     holders = fleet.directory / "key-holders"
     for command in (

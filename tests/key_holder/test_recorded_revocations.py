@@ -1,5 +1,7 @@
 """The key holders' directory records their revocations, however they were made."""
 
+import contextlib
+
 import pytest
 from typer.testing import CliRunner
 
@@ -13,6 +15,7 @@ from fedlap.operations.enrolment.enrolment_registry import (
     record_revocation,
 )
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import LogLoader
 from fedlap.runtime.config import load_node_config
 from fedlap.security.files import load_node_credentials
@@ -47,10 +50,15 @@ async def test_replacement_of_a_single_key_holder_keeps_an_unrecorded_revocation
     profile_path = deployment.directory / "key-holders" / "operator.toml"
     # Without a command, the program must know the directory.
     client = (
-        OperatorClient(load_access_profile(profile_path)) if command else open_operator_client(profile_path)
+        OperatorClient(load_access_profile(profile_path), 0)
+        if command
+        else open_operator_client(profile_path)
     )
+    async with open_operator_client(profile_path) as operator:
+        await operator.list_job_keys()
     async with client:
-        await client.add_revocation("subject:stolen")
+        with pytest.raises(UnavailableError, match="no coordinator") if command else contextlib.nullcontext():
+            await client.add_revocation("subject:stolen")
     if command:
         await deployment.run_command(*command.split())
     assert "subject:stolen" in list_replacement_revocations(deployment)

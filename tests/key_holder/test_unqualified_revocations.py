@@ -45,7 +45,6 @@ async def test_cluster_rejects_the_machine_ids_of_another_authority(deployment):
                 await client.add_revocation(entry)
 
 
-@pytest.mark.xfail(strict=True, reason="any machine id is confirmed")
 async def test_key_holders_confirm_no_machine_id_of_another_authority(deployment):
     operator_id = load_authority(deployment.directory).authority_id
     names = "key-holder-1.0123abcd", "grant.0123abcd", "aggregator-1.0123abcd", f"key-holder-1.{operator_id}"

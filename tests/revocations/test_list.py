@@ -177,7 +177,6 @@ async def test_revocation_covers_an_unknown_machine_that_a_fast_clock_has_dated_
         assert not is_admitted(node, get_node_directory(current, "aggregator-1"))
 
 
-@pytest.mark.xfail(strict=True, reason="the confirmation awaits no second copy")
 async def test_single_key_holder_confirms_no_revocation_that_no_coordinator_has_copied(tmp_path):
     provision_cluster(tmp_path)
     profile = create_access_profile(holders := tmp_path / "key-holders", "operator", "program")

@@ -10,7 +10,6 @@ from fedlap.storage.toml_files import write_toml_file
 from tests.support.cluster import provision_cluster
 
 
-@pytest.mark.xfail(strict=True, reason="a grant's tokens are not parsed")
 @pytest.mark.parametrize("field", ["coordinator_token", "aggregator_token"])
 def test_grant_without_the_token_of_a_role_is_refused(tmp_path, field):
     provision_cluster(cluster := tmp_path / "cluster", key_holder_count=0)

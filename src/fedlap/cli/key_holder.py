@@ -199,7 +199,9 @@ def show_status(directory: DirectoryOption = _DEFAULT_DIRECTORY, as_json: JsonOp
 def revoke_credential(
     entry: Annotated[
         str | None,
-        typer.Argument(help="token:ID, subject:NAME for all its tokens, or before:ID from `replace`."),
+        typer.Argument(
+            help="token:ID, subject:NAME or device:CLIENT_ID for all its tokens, or before:ID from `replace`."
+        ),
     ] = None,
     devices: RevokedDevicesOption = None,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
@@ -207,6 +209,7 @@ def revoke_credential(
     """Refuse a client's credential, or a token of the key holders, permanently."""
     from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
     from fedlap.operations.enrolment.enrolment_registry import is_credential_recorded
+    from fedlap.operations.enrolment.revocation_entries import reject_foreign_machine
     from fedlap.security.machines import parse_machine_id, reject_ineffective_entry
 
     entries, description = list_revocation_entries(entry, devices)
@@ -216,6 +219,7 @@ def revoke_credential(
     _synchronise_registry(directory)
     if entry is not None:
         reject_ineffective_entry(entry)
+        reject_foreign_machine(directory, entry)
     kind, _, token_id = entries[0].partition(":")
     if kind != "token" or parse_machine_id(token_id) or is_credential_recorded(directory, token_id):
         typer.echo(f"Revoked {description}.")

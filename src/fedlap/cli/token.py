@@ -75,7 +75,9 @@ def issue_token(
 def revoke_token(
     entry: Annotated[
         str | None,
-        typer.Argument(help="token:ID, subject:NAME for all its tokens, or before:ID from `replace`."),
+        typer.Argument(
+            help="token:ID, subject:NAME or device:CLIENT_ID for all its tokens, or before:ID from `replace`."
+        ),
     ] = None,
     devices: RevokedDevicesOption = None,
     profile: ProfileOption = DEFAULT_PROFILE_PATH,

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from fedlap.protocol.errors import FedlapError, ForbiddenError
-from fedlap.protocol.revocation_messages import RETURN_PATH
+from fedlap.protocol.revocation_messages import COPY_PATH, RETURN_PATH, SavedCopy
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.revocations.store import CHUNK_TIMEOUT_SECONDS, RevocationStore
 from fedlap.runtime.tasks import run_until_first_exit
@@ -35,6 +35,9 @@ async def copy_key_holder_revocations(node: NodeContext) -> None:
                         )
                     await store.fetch_chunks(http, url, _TIMEOUT_SECONDS)
                     store.remove_chunks([chunk_id])
+                if store.chunks and await store.wait_until_saved(_TIMEOUT_SECONDS):
+                    copy = SavedCopy(tuple(store.chunks))
+                    await http.request_json("POST", url + COPY_PATH, copy, timeout_seconds=_TIMEOUT_SECONDS)
             await asyncio.sleep(_INTERVAL_SECONDS)
 
     await store.load_files()

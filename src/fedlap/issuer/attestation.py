@@ -4,11 +4,13 @@ import contextlib
 import datetime
 import time
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import jwt
 import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from cryptography.x509 import verification
 
@@ -23,6 +25,13 @@ from fedlap.security.tokens import DECODING_ERRORS, load_public_key
 
 _ID_ATTRIBUTES = {"commonName": x509.NameOID.COMMON_NAME, "serialNumber": x509.NameOID.SERIAL_NUMBER}
 _MAX_REASON_LENGTH = 200
+_ANDROID_DEFAULT_NAME = "android keystore key"
+
+
+class AttestedDevice(NamedTuple):
+    client_id: str
+    key_hash: int | None = None
+    """Of the certificate's public key. An attestation service's token shows no key."""
 
 
 def _require_certificate_signing(_policy: object, _certificate: object, usage: x509.KeyUsage | None) -> None:
@@ -59,14 +68,14 @@ class AttestationVerifier:
             else:
                 self._services.append((item, load_public_key(item.public_key)))
 
-    def verify_request(self, request: EnrolmentRequest, statement: bytes) -> str:
-        """Return the client id, or raise UnauthenticatedError unless the device has attested `statement`."""
+    def verify_request(self, request: EnrolmentRequest, statement: bytes) -> AttestedDevice:
+        """Raise UnauthenticatedError unless the device has attested `statement`."""
         if bool(request.certificate_chain) == bool(request.attestation_token):
             raise InvalidInputError("an enrolment needs either certificate_chain or attestation_token")
         if request.attestation_token:
-            return derive_client_id(self._verify_token(request.attestation_token, statement))
+            return AttestedDevice(derive_client_id(self._verify_token(request.attestation_token, statement)))
         try:
-            return derive_client_id(self._verify_key(request, statement))
+            return self._verify_key(request, statement)
         except InvalidSignature:
             raise UnauthenticatedError(
                 "the signature is not that of the certificate's key over this challenge, issuer and scopes"
@@ -74,7 +83,7 @@ class AttestationVerifier:
         except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
             raise UnauthenticatedError(f"malformed certificate: {str(error)[:_MAX_REASON_LENGTH]}") from None
 
-    def _verify_key(self, request: EnrolmentRequest, statement: bytes) -> str:
+    def _verify_key(self, request: EnrolmentRequest, statement: bytes) -> AttestedDevice:
         leaf, *intermediates = x509.load_pem_x509_certificates(request.certificate_chain.encode())
         if len(intermediates) >= MAX_CHAIN_LENGTH:
             raise InvalidInputError(f"certificate_chain has more than {MAX_CHAIN_LENGTH} certificates")
@@ -84,7 +93,15 @@ class AttestationVerifier:
         key.verify(request.signature, statement, *parameters)
         if len(attributes := leaf.subject.get_attributes_for_oid(_ID_ATTRIBUTES[id_field])) != 1:
             raise UnauthenticatedError(f"the subject of the device's certificate needs one {id_field}")
-        return str(attributes[0].value)
+        if (name := str(attributes[0].value)).lower() == _ANDROID_DEFAULT_NAME:
+            raise UnauthenticatedError(
+                f"the certificate's {id_field} is {name!r}, which every Android device has. An application "
+                "can choose any other, so these chains identify no device: use an attestation service"
+            )
+        encoded = key.public_bytes(
+            serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+        )
+        return AttestedDevice(derive_client_id(name), int(compute_digest(encoded)[:15], 16))
 
     def _find_roots(self, leaf: x509.Certificate, intermediates: list[x509.Certificate]) -> CertificateRoots:
         now, reason = datetime.datetime.fromtimestamp(time.time(), datetime.UTC), "the issuer has none"

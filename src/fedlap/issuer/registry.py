@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedlap.issuer.attestation import AttestedDevice
 from fedlap.issuer.config import IssuerSettings
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
@@ -23,6 +24,9 @@ Hashes = NDArray[np.uint64]
 REGISTRY_FILE_NAME = "devices.sqlite"
 _ACTIVE_DAY_COUNT = 30
 _HOUR_SECONDS = 3600
+# A reset device gets a new key, but not this often in a day, and never its previous one again.
+_SHARED_KEY_CHANGE_COUNT = 3
+_MAX_SHARED_ID_COUNT = 5
 _ROW_KEY_OFFSET = 2**63
 # upgraded_v2 has the rows that release 0.5.0 left in revoked_v1.
 # A device's `day` is that of its latest renewal, or 0 once it is revoked.
@@ -32,6 +36,9 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS devices_v1 (hash INTEGER PRIMARY KEY, day INTEGER);
     CREATE TABLE IF NOT EXISTS revoked_v1 (hash INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS upgraded_v2 AS SELECT hash FROM revoked_v1;
+    CREATE TABLE IF NOT EXISTS keys_v2 (
+        hash INTEGER PRIMARY KEY, key INTEGER, previous_key INTEGER, change_day INTEGER, change_count INTEGER
+    );
     CREATE TABLE IF NOT EXISTS day_counts_v1 (day INTEGER PRIMARY KEY, count INTEGER);
     CREATE TABLE IF NOT EXISTS counters_v1 (id INTEGER PRIMARY KEY, content BLOB);
     CREATE TRIGGER IF NOT EXISTS count_enrolment AFTER INSERT ON devices_v1 BEGIN
@@ -77,19 +84,24 @@ class DeviceRegistry:
             self._connection.executescript(_SCHEMA)
             row = self._connection.execute("SELECT content FROM counters_v1").fetchone()
         self.counters = decode_message(row[0], Counters) if row else Counters()
+        self._shared_times: dict[str, float] = {}
+        """For the latest ids that several devices have used: the monotonic time. Replaced, never changed."""
 
     def close(self) -> None:
         self._connection.close()
 
-    def admit_device(self, client_id: str, was_enrolled: bool, refusal: str | None) -> None:
+    def admit_device(self, device: AttestedDevice, was_enrolled: bool, refusal: str | None) -> None:
         """Record an enrolment or a renewal.
 
         With `was_enrolled`, a device without a row is not new. A new one is refused if there is a `refusal`.
         """
+        client_id = device.client_id
         key, day, execute = compute_row_key(client_id), get_day(), self._connection.execute
         with self._open_transaction() as counters:
             if execute("SELECT 1 FROM revoked_v1 WHERE hash = ?", (key,)).fetchone():
                 raise ForbiddenError(f"the device {client_id} is revoked")
+            if device.key_hash is not None:
+                self._record_key(client_id, device.key_hash, day)
             if execute("SELECT 1 FROM devices_v1 WHERE hash = ?", (key,)).fetchone():
                 execute("UPDATE devices_v1 SET day = ? WHERE hash = ? AND day != ?", (day, key, day))
                 return
@@ -102,8 +114,36 @@ class DeviceRegistry:
                 counters.device_count += 1
             execute("INSERT INTO devices_v1 VALUES (?, ?)", (key, day))
 
+    def _record_key(self, client_id: str, key_hash: int, day: int) -> None:
+        row_key, execute = compute_row_key(client_id), self._connection.execute
+        row = execute("SELECT * FROM keys_v2 WHERE hash = ?", (row_key,)).fetchone()
+        _, current_hash, previous_hash, change_day, change_count = row or (None, None, None, day, -1)
+        if key_hash == current_hash:
+            return
+        change_count = change_count + 1 if change_day == day else 1
+        execute(
+            "REPLACE INTO keys_v2 VALUES (?, ?, ?, ?, ?)",
+            (row_key, key_hash, current_hash, day, change_count),
+        )
+        if key_hash == previous_hash or change_count >= _SHARED_KEY_CHANGE_COUNT:
+            items = [item for item in self._shared_times.items() if item[0] != client_id]
+            self._shared_times = dict([*items, (client_id, time.monotonic())][-_MAX_SHARED_ID_COUNT:])
+
+    def find_shared_ids(self) -> str | None:
+        """Any thread may call this. Devices that share an id show it again within a lifetime."""
+        start_time = time.monotonic() - self._settings.lifetime_seconds
+        if not (client_ids := [key for key, seen_at in self._shared_times.items() if seen_at > start_time]):
+            return None
+        return (
+            f"the keys show that several devices enrol as {', '.join(client_ids)}. They share one budget and "
+            "one update a round: trust an --id-field that differs between devices, or revoke a cloned id"
+        )
+
     def revoke_hashes(self, client_hashes: Iterable[int]) -> None:
-        rows = ((client_hash - _ROW_KEY_OFFSET,) for client_hash in sorted(client_hashes))
+        hashes = set(client_hashes)
+        rows = ((client_hash - _ROW_KEY_OFFSET,) for client_hash in sorted(hashes))
+        items = self._shared_times.items()
+        self._shared_times = {key: seen_at for key, seen_at in items if hash_client_id(key) not in hashes}
         with self._open_transaction() as counters:
             statement = "INSERT INTO revoked_v1 VALUES (?) ON CONFLICT (hash) DO NOTHING"
             counters.revoked_count += self._connection.executemany(statement, rows).rowcount

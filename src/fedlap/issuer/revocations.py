@@ -118,5 +118,5 @@ class RevocationMerger:
     async def _send_hashes(self, client: LeaderClient, hashes: Hashes) -> None:
         for start in range(0, len(hashes), api.MAX_BATCH_LENGTH):
             entries = tuple(map(create_hash_entry, hashes[start : start + api.MAX_BATCH_LENGTH].tolist()))
-            message = api.Revocation(None, entries, 0)
+            message = api.Revocation(None, entries, 0, is_recorded=True)
             await client.post_message(api.REVOCATIONS_PATH, message, api.RevocationReply, _TIMEOUT_SECONDS)

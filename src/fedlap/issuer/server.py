@@ -111,16 +111,16 @@ class Issuer:
             raise UnavailableError(_PUBLIC_PROBLEM)
         self._challenges.validate_challenge(message.challenge)
         statement = api.create_statement(self._settings.url, message.scopes, message.challenge)
-        client_id = self._attestations.verify_request(message, statement)
+        device = self._attestations.verify_request(message, statement)
         self._challenges.record_use(message.challenge)
         await self.reporter.call_registry(
             self._registry.admit_device,
-            client_id,
-            bool(self._registry.counters.lost_count) and self._was_enrolled(client_id, message),
+            device,
+            bool(self._registry.counters.lost_count) and self._was_enrolled(device.client_id, message),
             self.reporter.find_enrolment_problem() and _PUBLIC_PROBLEM,
         )
         self._replies.inc()
-        return create_response(self._create_reply(client_id, message.scopes))
+        return create_response(self._create_reply(device.client_id, message.scopes))
 
     def _was_enrolled(self, client_id: str, message: api.EnrolmentRequest) -> bool:
         try:
@@ -168,6 +168,7 @@ class Issuer:
         problems = (
             self.reporter.find_renewal_problem() or self.reporter.find_enrolment_problem(),
             self._registry.find_exceeded_cap(),
+            self._registry.find_shared_ids(),
             None if self._settings.trusted else "the issuer trusts nobody: run `fedlap issuer trust`",
         )
         return tuple(filter(None, problems))

@@ -1,14 +1,19 @@
 """The key holders' revocation list: a log in their record, and its owner."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 
 from fedlap.protocol.accountability import Actor
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import Log, LogLoader, LogReference
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 from fedlap.runtime.revocations.owner import RevocationOwner
 from fedlap.runtime.revocations.receiver import RevocationReceiver
+from fedlap.runtime.signals import ChangeSignal
+
+# A coordinator copies the list every 2 s, and callers wait 10 s for a reply.
+_COPY_TIMEOUT_SECONDS = 5.0
 
 
 class Revocations:
@@ -59,6 +64,24 @@ class KeyHolderRevocations(RevocationOwner):
     ) -> None:
         super().__init__(receiver, log, leadership.confirm)
         self._record_log = record_log
+        self._copied_version = 0
+        self._copied = ChangeSignal()
+
+    def record_copy(self, chunk_ids: Collection[str]) -> None:
+        """A coordinator has saved `chunk_ids`."""
+        if {chunk.chunk_id for chunk in self._chunks}.issubset(chunk_ids):
+            self._copied_version = self._version
+            self._copied.notify()
+
+    async def _wait_for_second_copy(self) -> None:
+        version = self._version
+        if len(self._replica_urls) == 1 and not await self._copied.wait_until(
+            lambda: self._copied_version >= version, _COPY_TIMEOUT_SECONDS
+        ):
+            raise UnavailableError(
+                "the revocation is in force, but only on this key holder's disk, because no coordinator has "
+                "copied it. Repeat it once one runs, or with the key holders' directory"
+            )
 
     async def _commit_log(self, log: Log[str], actor: Actor | None) -> None:
         await self._record_log(log)

@@ -28,7 +28,7 @@ from fedlap.protocol.operator_messages import (
     NODE_STATUS_PATH,
     CoordinatorStatus,
 )
-from fedlap.protocol.revocation_messages import RETURN_PATH, REVOCATIONS_PATH, Chunk
+from fedlap.protocol.revocation_messages import COPY_PATH, RETURN_PATH, REVOCATIONS_PATH, Chunk, SavedCopy
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.service import ReplicationService
@@ -118,6 +118,7 @@ class KeyHolder:
             *self._replication.routes,
             *self._receiver.routes,
             web.post(REVOCATIONS_PATH, self._add_revocation, roles=["operator", "issuer"]),
+            web.post(COPY_PATH, self._record_copy, roles=["coordinator"]),
             web.post(RETURN_PATH, self._merge_revocations, roles=["coordinator"]),
             *(self._create_route(path, *endpoint) for path, endpoint in ENDPOINTS.items()),
             web.get(
@@ -176,6 +177,11 @@ class KeyHolder:
 
     async def _add_revocation(self, request: web.Request) -> web.Response:
         return await self._require_owner().handle_revocation(request)
+
+    async def _record_copy(self, request: web.Request) -> web.Response:
+        message = await read_message(request, SavedCopy, _MAX_REQUEST_SIZE_BYTES)
+        self._require_owner().record_copy(message.chunk_ids)
+        return create_response()
 
     async def _merge_revocations(self, request: web.Request) -> web.Response:
         chunk = await asyncio.to_thread(

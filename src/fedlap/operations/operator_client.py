@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
-from fedlap.operations.enrolment.enrolment_registry import record_revocation
+from fedlap.operations.enrolment.enrolment_registry import is_key_holder_directory, record_revocation
 from fedlap.operations.job_control.blob_upload import BlobUploader
 from fedlap.protocol import key_holder_messages as key_api
 from fedlap.protocol import ledger_messages as ledger_api
@@ -125,7 +125,7 @@ class OperatorClient:
         return await self._send_command(path, None, api.JobStatus)
 
     async def add_revocation(self, entry: str, *entries: str) -> None:
-        """Add each token:ID, subject:NAME or before:ID to the list, and wait until it is in force."""
+        """Add each token:ID, subject:NAME, device:CLIENT_ID or before:ID, and wait until it is in force."""
         for machine_id in await self.send_revocations((entry, *entries)):
             name, _, serial = machine_id.split(".")
             raise ConflictError(
@@ -137,10 +137,11 @@ class OperatorClient:
         """Like add_revocation, but return the ids of the machines that are later than a before:ID."""
         for entry in entries:
             validate_revocation(entry)
+        is_recorded = self._directory is not None and is_key_holder_directory(self._directory)
         end_time, later_ids = time.monotonic(), list[str]()
         for start in range(0, len(entries), revocation_api.MAX_BATCH_LENGTH):
             batch = tuple(entries[start : start + revocation_api.MAX_BATCH_LENGTH])
-            message = revocation_api.Revocation(None, batch, _REVOCATION_WAIT_SECONDS)
+            message = revocation_api.Revocation(None, batch, _REVOCATION_WAIT_SECONDS, is_recorded)
             try:
                 reply: revocation_api.RevocationReply = await self._call_leader(
                     "POST", revocation_api.REVOCATIONS_PATH, message, revocation_api.RevocationReply

@@ -11,6 +11,7 @@ LIST_PATH = "/node/v1/revocations"  # POST ListUpdate -> ListStatus; GET -> List
 CHUNK_PATH = "/node/v1/revocations/{chunk_id}"  # GET -> Chunk
 DEVICE_ENTRIES_PATH = "/node/v1/revoked-devices"  # POST DeviceEntryRequest -> DeviceEntries, for an issuer
 RETURN_PATH = "/key-holder/v1/revocations"  # POST Chunk -> empty, once its entries are committed
+COPY_PATH = "/key-holder/v1/revocation-copies"  # POST SavedCopy -> empty
 
 MAX_BATCH_LENGTH = 20_000
 MAX_MESSAGE_SIZE_BYTES = 32 * 2**20
@@ -21,6 +22,8 @@ class Revocation(Message, frozen=True):
     entries: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_BATCH_LENGTH)] = ()
     wait_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """After this long, answer 202 if the committed entries are not in force yet. None waits for that."""
+    is_recorded: bool = False
+    """The caller stores the entries too, so a single key holder does not await a coordinator's copy."""
 
 
 class RevocationReply(Message, frozen=True):
@@ -62,6 +65,11 @@ class ListStatus(Message, frozen=True):
     chunk_ids: tuple[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")], ...] = ()
     has_unread_files: bool = False
     """A stored chunk is unreadable, so a later status may have further ones."""
+
+
+class SavedCopy(Message, frozen=True):
+    chunk_ids: tuple[str, ...] = ()
+    """The chunks of a single key holder that a coordinator has on its disk."""
 
 
 class DeviceEntryRequest(Message, frozen=True):

@@ -81,6 +81,14 @@ def get_replace_command(name: str) -> str | None:
 def reject_ineffective_entry(entry: str) -> None:
     """Raise InvalidInputError if the revocation `entry` names a node or a grant, but cannot revoke it."""
     kind, _, value = entry.partition(":")
+    if kind == "device":
+        return
+    if value == ISSUER_NAME:
+        raise InvalidInputError(
+            f"the issuer is not revoked: {entry} refuses only clients and users. Run `fedlap cluster rotate "
+            'token` or `fedlap key-holder rotate token`, and follow "A token or a machine is stolen" in the '
+            "runbook"
+        )
     if kind == "subject":
         name = {"coordinators": GRANT_NAME, "aggregators": GRANT_NAME, GRANT_NAME: ""}.get(value, value)
         effect = "refuses only clients and users of that name"

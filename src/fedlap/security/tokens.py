@@ -260,6 +260,9 @@ class TokenVerifier:
         if identity.role in NODE_ROLES:
             machine_id = parse_machine_id(identity.token_id)
             return machine_id is None or self._is_machine_revoked(machine_id)
+        # Every issuer has the same subject, and signs its own tokens. Only a rotation excludes one.
+        if identity.role == "issuer":
+            return False
         if (generation := parse_generation(identity.token_id)) and self.machines.get_latest_id(
             generation
         ) != generation:

@@ -125,6 +125,13 @@ def create_separate_key_holders(directory: Path, addresses: str, options: Policy
 def connect_key_holders(directory: Path, grant_path: Path) -> None:
     """Connect the nodes of the cluster `directory` to the key holders that wrote `grant_path`."""
     topology, grant = load_topology(directory), load_toml_file(grant_path, KeyHolderGrant)
+    for role, token in (("coordinator", grant.coordinator_token), ("aggregator", grant.aggregator_token)):
+        try:
+            token_role = read_unverified_claims(token).role
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{grant_path}: {role}_token: {error}") from error
+        if token_role != role:
+            raise InvalidInputError(f"{grant_path}: {role}_token has the role {token_role}, expected {role}")
     if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
         raise ConflictError(
             f"{directory} has key holders of its own; move {KEY_HOLDER_DIRECTORY_NAME} out of it"

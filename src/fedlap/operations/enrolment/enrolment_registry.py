@@ -161,12 +161,16 @@ def record_enrolments(
         _insert_rows(connection, "credential", rows)
 
 
+def is_key_holder_directory(directory: Path) -> bool:
+    try:
+        return read_topology_file(directory / TOPOLOGY_FILE_NAME).key_holder_policy is not None
+    except (FileNotFoundError, PermissionError, InvalidInputError):
+        return False
+
+
 def record_revocation(directory: Path, *entries: str, chunk_ids: Iterable[str] = ()) -> None:
     """Add the accepted `entries`, which fill `chunk_ids`, if `directory` is that of key holders."""
-    try:
-        if read_topology_file(directory / TOPOLOGY_FILE_NAME).key_holder_policy is None:
-            return
-    except (FileNotFoundError, PermissionError, InvalidInputError):
+    if not is_key_holder_directory(directory):
         return
     subjects = [entry for entry in entries if entry.startswith("subject:")]
     others = list_lookup_keys(entry for entry in entries if not entry.startswith("subject:"))

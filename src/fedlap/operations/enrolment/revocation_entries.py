@@ -6,8 +6,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME, has_authority, load_authority
-from fedlap.protocol.errors import ConflictError
+from fedlap.operations.cluster.provisioning import (
+    OPERATOR_PROFILE_NAME,
+    get_issuer_owner,
+    has_authority,
+    load_authority,
+)
+from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.security.machines import GRANT_NAME, parse_machine_id
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.transport.config import load_access_profile, write_access_profile
@@ -34,3 +40,26 @@ def replace_revoked_operator(directory: Path, entries: Iterable[str]) -> str | N
         token = load_authority(directory).create_token_issuer().issue_token("operator", subject)
         write_access_profile(profile_path, replace(profile, token=token))
     return subject
+
+
+def reject_foreign_machine(directory: Path, entry: str) -> None:
+    """Raise InvalidInputError if `entry` has a machine id that the key holders of `directory` never see.
+
+    They accept any id, because a merge brings those of other authorities. Coordinators and aggregators have
+    their own ids there only if the key holders are inside their cluster's directory.
+    """
+    kind, _, value = entry.partition(":")
+    if kind not in ("token", "before") or (machine_id := parse_machine_id(value)) is None:
+        return
+    is_own = machine_id.name == GRANT_NAME or machine_id.name.startswith("key-holder-")
+    if not has_authority(owner := directory if is_own else get_issuer_owner(directory)):
+        raise InvalidInputError(
+            f"the key holders now list {entry}, but {directory} has no authority.toml that shows whether the "
+            "id is theirs. Repeat the command with the directory that has it"
+        )
+    if machine_id.authority_id != (authority_id := load_authority(owner).authority_id):
+        raise InvalidInputError(
+            f"{entry} revokes no machine here, because the ids of {owner} have the authority {authority_id}. "
+            "Repeat the command with the directory that issued the id. Separate key holders know the "
+            "operator's nodes only by their grant: run `fedlap key-holder grant --replace`"
+        )

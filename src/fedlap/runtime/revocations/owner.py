@@ -20,7 +20,7 @@ from fedlap.protocol.log import Log
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.revocations.store import CHUNK_TIMEOUT_SECONDS, fetch_chunk
 from fedlap.runtime.signals import ChangeSignal
-from fedlap.security.generations import DEVICE_PREFIX, list_lookup_keys
+from fedlap.security.generations import HASH_PREFIX, list_lookup_keys
 from fedlap.security.machines import list_replacement_ids
 from fedlap.security.signed_revocations import MAX_CHUNK_LENGTH, VerifiedChunk, sign_chunk, split_entries
 from fedlap.security.tokens import validate_revocation
@@ -105,6 +105,9 @@ class RevocationOwner(abc.ABC):
     async def _record_collection(self, node_id: str, has_unread_files: bool) -> None:  # noqa: B027
         """The list has all entries that `node_id` can return now."""
 
+    async def _wait_for_second_copy(self) -> None:  # noqa: B027
+        """Raise UnavailableError if the loss of one disk would lose a part of the list."""
+
     async def run(self) -> None:
         """Grant leases from times that precede a confirmation, which a deposed leader cannot get."""
         recorded_entries = None
@@ -134,12 +137,14 @@ class RevocationOwner(abc.ABC):
         message = await read_message(request, api.Revocation, api.MAX_MESSAGE_SIZE_BYTES)
         if not (entries := message.entries + (() if message.entry is None else (message.entry,))):
             raise InvalidInputError("a revocation needs `entry` or `entries`")
-        if get_identity(request).role == "issuer" and not all(x.startswith(DEVICE_PREFIX) for x in entries):
-            raise ForbiddenError("an issuer may revoke only devices")
+        if get_identity(request).role == "issuer" and not all(x.startswith(HASH_PREFIX) for x in entries):
+            raise ForbiddenError("an issuer may revoke only devices, by their hashes")
         await asyncio.to_thread(list, map(self._validate_entry, entries))
         await self._confirm_leadership()
         await self.add_entries(entries, Actor(*get_identity(request)))
         remaining_seconds = await self._wait_until_in_force(message.wait_seconds)
+        if not message.is_recorded:
+            await self._wait_for_second_copy()
         machine_ids = set(list_replacement_ids(entries))
         later_ids = set(map(self._node.verifier.machines.get_latest_id, machine_ids)) - machine_ids
         response = create_response(api.RevocationReply(remaining_seconds, tuple(map(str, sorted(later_ids)))))

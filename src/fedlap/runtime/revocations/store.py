@@ -106,9 +106,9 @@ class RevocationStore:
                 failed_paths.append(path)
         self.unread_paths = failed_paths
 
-    async def wait_until_saved(self, timeout_seconds: float) -> None:
+    async def wait_until_saved(self, timeout_seconds: float) -> bool:
         version = self.version
-        await self._changed.wait_until(lambda: self._saved_version >= version, timeout_seconds)
+        return await self._changed.wait_until(lambda: self._saved_version >= version, timeout_seconds)
 
     async def save_continuously(self) -> None:
         while True:
