@@ -144,5 +144,5 @@ def test_no_round_starts_after_a_failed_restore(loaded):
     trainer.write_block = lambda block, bits: bits.any() or write_block(block, bits)
     with pytest.raises(IntegrityError, match="differs from before"):
         blocks.evaluate_pair({0: zeros})
-    with pytest.raises(IntegrityError, match="did not restore"):
+    with pytest.raises(IntegrityError, match="block 0 differs from revision"):
         blocks.prepare_training(1)

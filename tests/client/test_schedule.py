@@ -234,7 +234,7 @@ async def test_corrupt_block_is_still_detected(job: TinyJob):
         await wait_for_uploads(job, device)
 
 
-async def test_failed_correction_starts_a_resync(job: TinyJob):
+async def test_failed_correction_is_repeated_without_a_resync(job: TinyJob):
     class FailingTrainer(MeasuredTrainer):
         should_fail = False
 
@@ -251,6 +251,6 @@ async def test_failed_correction_starts_a_resync(job: TinyJob):
     async with run_devices(device, peer):
         await device.wait_for_event(events.UpdateEncoded)
         device.trainer.should_fail = True
-        await device.wait_for_event(events.JobCompleted)
+        await job.verify_completion(device)
     assert not device.trainer.should_fail
-    assert [event.reason for event in device.list_events(events.ResyncStarted)] == ["checksum"]
+    assert device.list_events(events.ResyncStarted) == []

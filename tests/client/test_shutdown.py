@@ -1,13 +1,29 @@
-"""The cancellation of serve_client."""
+"""The end of serve_client while a call of its trainer runs."""
 
 import asyncio
+import subprocess
+import sys
 import threading
 
 from fedlap.client import serve_client
+from fedlap.client.compute.learner import TrainerLearner
+from fedlap.transport.config import write_access_profile
+from fedlap.transport.http_client import HttpClient
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
 from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer
+
+HUNG_CLIENT_PROGRAM = """
+import sys, threading
+from pathlib import Path
+from fedlap.client.runner import run_client
+from fedlap.transport.config import load_access_profile
+from tests.support.trainer import TinyTrainer
+trainer = TinyTrainer()
+trainer.train_step = threading.Event().wait
+run_client(load_access_profile(Path(sys.argv[1])), Path(sys.argv[2]), trainer, stop_after_job=True)
+"""
 
 
 async def test_event_loop_runs_while_a_cancelled_client_waits_for_its_step(job: TinyJob) -> None:
@@ -32,3 +48,31 @@ async def test_event_loop_runs_while_a_cancelled_client_waits_for_its_step(job: 
         await wait_until(step_event.is_set)
         task.cancel()
     assert wait_results == [True]
+
+
+async def test_connections_are_closed_before_the_wait_for_the_trainer(job: TinyJob, monkeypatch) -> None:
+    steps, close_http, close_threads = [], HttpClient.__aexit__, TrainerLearner.close_threads
+    await job.submit_job(rounds=1, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+
+    async def record_close(http, *arguments):
+        await close_http(http, *arguments)
+        steps.append("connections")
+
+    async with run_devices(peer):
+        with monkeypatch.context() as patch:
+            patch.setattr(HttpClient, "__aexit__", record_close)
+            patch.setattr(
+                TrainerLearner, "close_threads", lambda self: steps.append("trainer") or close_threads(self)
+            )
+            await serve_client(device.profile, device.directory, TinyTrainer(), stop_after_job=True)
+    assert steps[:2] == ["connections", "trainer"]
+
+
+async def test_process_exits_after_a_private_job_although_its_trainer_hangs(job: TinyJob) -> None:
+    await job.submit_job(rounds=2, privacy_epsilon=8.0)
+    device, peer = job.create_devices()
+    write_access_profile(job.directory / "device.toml", device.profile)
+    async with run_devices(peer):
+        arguments = ["-c", HUNG_CLIENT_PROGRAM, job.directory / "device.toml", device.directory]
+        await asyncio.to_thread(subprocess.run, [sys.executable, *arguments], check=True, timeout=120)

@@ -17,7 +17,6 @@ from tests.client.test_public_times import TIMER_SECONDS, add_fault
 from tests.client.virtual_threads import use_virtual_clock
 
 HANG_SECONDS = 60.0
-pytestmark = pytest.mark.xfail(strict=True, reason="the client trusts the tensors of its trainer")
 
 
 def add_single_fault(trainer, method_name, fault, call_index=0):
@@ -41,7 +40,7 @@ def add_revision(client, value):
     return bits, client.store.add_blob([bits])
 
 
-@pytest.mark.parametrize("method_name", ["evaluate_held_out", "finish_round"])
+@pytest.mark.parametrize("method_name", ["evaluate_held_out", "start_round", "train_step", "finish_round"])
 @use_virtual_clock
 async def test_abandoned_thread_makes_no_further_call(tmp_path, method_name):
     async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
@@ -149,7 +148,7 @@ async def test_failed_check_gives_zeros_at_the_usual_time(tmp_path, error):
     assert second_round.observation == pytest.approx(first_round.observation, abs=TIMER_SECONDS)
 
 
-@pytest.mark.parametrize("fault", [OSError])
+@pytest.mark.parametrize("fault", [HANG_SECONDS, OSError])
 @use_virtual_clock
 async def test_interrupt_call_does_not_change_the_time_of_an_unload(tmp_path, fault):
     durations = []
@@ -186,7 +185,7 @@ async def test_no_call_after_a_round_sees_its_cancel_event(tmp_path, is_abandone
         assert not trainer.cancel_event.is_set()
 
 
-@pytest.mark.parametrize("is_base", [False])
+@pytest.mark.parametrize("is_base", [True, False])
 @use_virtual_clock
 async def test_round_has_a_result_only_on_the_digests_of_its_plan(tmp_path, is_base):
     async with load_client(tmp_path, MeasuredTrainer()) as client:

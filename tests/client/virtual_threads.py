@@ -1,4 +1,4 @@
-"""Runs a test on a virtual clock, which also drives the work of every ThreadPoolExecutor."""
+"""Runs a test on a virtual clock, which also drives the work of every executor and WorkerThread."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from unittest import mock
 
+from fedlap.client.compute.worker_thread import WorkerThread
 from tests.replication.simulation.virtual_loop import VirtualLoop
 
 
@@ -80,6 +81,7 @@ def use_virtual_clock(test):
         with (
             contextlib.closing(loop),
             mock.patch.object(ThreadPoolExecutor, "submit", submit_call),
+            mock.patch.object(WorkerThread, "submit", submit_call),
             mock.patch("gc.collect"),  # Each load times it, which takes no virtual time.
             mock.patch.multiple(time, monotonic=loop.time, sleep=suspend_thread),
         ):

@@ -84,6 +84,7 @@ def replace_environment(network, seed):
         ),
         "os.listdir": lambda *arguments: sorted(list_directory(*arguments)),
         "concurrent.futures.ThreadPoolExecutor.submit": submit_work,
+        "fedlap.client.compute.worker_thread.WorkerThread.submit": submit_work,
         "os.fsync": count_fsync,
         "os.fdatasync": count_fsync,
         "os.replace": replace_with_virtual_mtime,

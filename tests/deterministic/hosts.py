@@ -83,7 +83,7 @@ class HostProcess(Process):
 
     def submit_work(self, executor, function):
         """Replace a worker thread: run `function` after a random delay, and report its end after another."""
-        queue = self._serial_queues[executor] if executor._max_workers == 1 else deque()
+        queue = self._serial_queues[executor] if getattr(executor, "_max_workers", 1) == 1 else deque()
         queue.append(work := _Work(function, self, queue))
         if len(queue) == 1:
             work.schedule()

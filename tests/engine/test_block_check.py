@@ -7,6 +7,7 @@ import pytest
 
 from fedlap.client.compute.blocks import TrainerBlocks
 from fedlap.client.store.disk_store import DiskStore
+from fedlap.protocol.errors import IntegrityError
 from fedlap.training.backend_choice import BackendOptions
 from fedlap.training.trainer import ChatTrainer
 from tests.engine.test_backend import import_job
@@ -26,7 +27,9 @@ def test_check_finds_a_changed_block_and_reads_no_other(tmp_path, is_reset):
 
         np.memmap(store.blobs.get_path(digests[1]), np.uint8, "r+")[2000] ^= 1
         if is_reset:  # The engine then records the checksums of the changed bytes.
-            blocks.reset_block(1)
+            blocks.record_failed_call()
+            with pytest.raises(IntegrityError, match="block 1 differs"):
+                blocks.repair_tensors()
 
         assert blocks.start_check().check_all_blocks() == {1}
     assert read_blocks == [1] * is_reset

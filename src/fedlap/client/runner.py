@@ -49,26 +49,28 @@ async def serve_client(
     tokens = TokenSource(profile.token, refresh_token)
     await asyncio.to_thread(compile_kernels)
     with DiskStore(directory) as store, TrainerLearner(trainer, store) as learner:
-        async with HttpClient(create_client_context(profile.ca_certificate), tokens.get_token) as http:
-            client = Client(
-                tokens.client_id,
-                profile.coordinator_urls,
-                http,
-                store,
-                learner,
-                privacy=profile.privacy,
-                availability=availability,
-                observer=observer or log_event,
-                tokens=tokens,
-                suspension_seconds=suspension_seconds,
-                attributes=attributes,
-                get_task_end_time=get_task_end_time,
-            )
-            try:
+        try:
+            async with HttpClient(create_client_context(profile.ca_certificate), tokens.get_token) as http:
+                client = Client(
+                    tokens.client_id,
+                    profile.coordinator_urls,
+                    http,
+                    store,
+                    learner,
+                    privacy=profile.privacy,
+                    availability=availability,
+                    observer=observer or log_event,
+                    tokens=tokens,
+                    suspension_seconds=suspension_seconds,
+                    attributes=attributes,
+                    get_task_end_time=get_task_end_time,
+                )
                 run = client.run(stop_after_job)
                 await (run_until_first_exit(run, renewer.renew_continuously(tokens)) if renewer else run)
-            finally:  # A running step can take a minute, and the event loop may be the application's.
-                await asyncio.to_thread(learner.close_threads)
+        finally:
+            # A running step can take a minute, and the event loop may be the application's. The
+            # connections are already closed, because the operator would see when that step ends.
+            await asyncio.to_thread(learner.close_threads)
 
 
 def run_client(

@@ -89,8 +89,12 @@ class Trainer(Protocol):
       it. Under job.guarantee such a trainer gets steps until the round ends, also beyond local_steps.
     - `set_cancel_event(self, event: threading.Event)` precedes each round. Once `event` is set the result is
       no longer needed, and a call may raise CallCancelledError, so that it does not delay the next round.
+      After the round, and before load_model, it gets an event that is never set.
     - `interrupt_call(self)` is called by another thread before the model is unloaded. If a call does not
-      return, the next job uses a new thread.
+      return, the next job uses a new thread. No round has a result until that call has returned.
+
+    After such a call the library calls load_model again. After an exception it writes the blocks that have
+    changed again, and calls load_model if that fails too.
     """
 
     def load_model(

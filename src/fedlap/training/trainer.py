@@ -75,6 +75,7 @@ class ChatTrainer:
         self._chat_file = ChatFile(Path(chat_path), client_id)
         self._round: _Round | None = None
         self._encoder: ClientEncoder | None = None
+        self._measured_job: JobDescriptor | None = None
 
     def select_periods(self, periods: Periods) -> None:
         self._chat_file.select_periods(periods)
@@ -101,9 +102,12 @@ class ChatTrainer:
         self.dataset = ClientDataset(self._chat_file, encoder)
         # Under a guarantee the operator sees the time of the load, so it encodes no chat.
         self._packed_tokens: float = count_packed_tokens(job, self.backend)
-        self._step_meter = StepMeter(
-            job, self._time_synthetic_step, encoder.restart_seconds, self._packed_tokens
-        )
+        # A chat can cause a second load of a job, which must not change the duration of measure_steps.
+        if job is not self._measured_job:
+            self._measured_job = job
+            self._step_meter = StepMeter(
+                job, self._time_synthetic_step, encoder.restart_seconds, self._packed_tokens
+            )
         return self.count_examples()
 
     def measure_steps(self) -> StepTimes:

@@ -27,13 +27,9 @@ class RoundOutput:
     is_finite: bool = True
     delta: NDArray[np.float32] = field(default_factory=lambda: np.empty(0, np.float32))
     corrupt_blocks: Future[set[int]] | None = None
+    """The check after the round. Every result has one."""
     encoding_end_time: float = 0.0
     """find_corrupt_blocks, which follows the encoding, does not return before this monotonic time."""
-
-    @property
-    def is_checked(self) -> bool:
-        check = self.corrupt_blocks
-        return check is not None and check.done()
 
     async def find_corrupt_blocks(self) -> Collection[int]:
         await sleep_until(self.encoding_end_time)

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.state.pacing import RoundTimes, StepProgress, add_jitter
 from fedlap.client.trainer import StepTimes
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import JobDescriptor, JobSpec
 
 MARGIN_FACTOR = 1.5
 MARGIN_SECONDS = 0.05
@@ -29,6 +29,10 @@ _MAX_EXTENSION_FACTOR = 1.25
 _MIN_EVALUATION_JOB_SECONDS = 3.0
 _MIN_SUSPENSION_SECONDS = 1.0
 _TIMER_RESOLUTION_SECONDS = 0.001
+
+
+def has_schedule(job: JobDescriptor) -> bool:
+    return job.guarantee is not None or job.spec.round_seconds is not None
 
 
 def add_margin(duration_seconds: float) -> float:

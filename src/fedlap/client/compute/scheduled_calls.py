@@ -7,7 +7,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from typing import TypeVar
@@ -22,8 +22,10 @@ from fedlap.client.compute.schedule import (
     add_margin,
     sleep_until,
 )
+from fedlap.client.compute.trainer_handle import TrainerHandle
+from fedlap.client.compute.worker_thread import WorkerThread, submit_to_new_thread
 from fedlap.client.interfaces import PendingRound, RoundPlan
-from fedlap.client.trainer import CallCancelledError, StepTimes, Trainer
+from fedlap.client.trainer import CallCancelledError, StepTimes
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 
 logger = logging.getLogger(__name__)
@@ -42,8 +44,8 @@ class ScheduledCalls:
 
     def __init__(
         self,
-        trainer: Trainer,
-        thread: ThreadPoolExecutor,
+        trainer: TrainerHandle,
+        thread: WorkerThread,
         schedule: Schedule,
         measure_steps: Callable[[], StepTimes] | None,
         probe_seconds: float,
@@ -54,7 +56,6 @@ class ScheduledCalls:
         self.schedule = schedule
         self._trainer, self._thread, self._is_private = trainer, thread, is_private
         self._measure_steps, self._probe_seconds = measure_steps, probe_seconds
-        self._probe_thread = ThreadPoolExecutor(1, "fedlap-probe")
         self._probe: SpeedProbe | None = None
         self._next_probe_time = time.monotonic() + probe_seconds / _MAX_PROBE_TIME_SHARE
         self._real_step_seconds = deque([0.0], maxlen=2)
@@ -79,10 +80,21 @@ class ScheduledCalls:
         if not is_queued:
             self._raise_error(self._call_count)
 
-    async def unload_model(self, unload: Callable[[], None], unload_seconds: float) -> bool:
-        """Return whether `unload` has ended. The time also covers a running call and a probe."""
+    def compute_unload_end_time(self, unload_seconds: float) -> float:
+        """The time also covers a running call and a probe."""
         seconds = self.schedule.longest_call_seconds + self._probe_seconds
-        end_time = time.monotonic() + seconds + add_margin(self.schedule.check_seconds + unload_seconds)
+        return time.monotonic() + seconds + add_margin(self.schedule.check_seconds + unload_seconds)
+
+    async def unload_model(
+        self, interrupt: Callable[[], None] | None, unload: Callable[[], None], unload_seconds: float
+    ) -> bool:
+        """Call `interrupt` on another thread, and then `unload`. Return whether both have ended."""
+        end_time = self.compute_unload_end_time(unload_seconds)
+        if interrupt is not None:
+            interruption = asyncio.wrap_future(submit_to_new_thread("fedlap-interrupt", interrupt))
+            await asyncio.wait([interruption], timeout=end_time - time.monotonic())
+            if not interruption.done():
+                return False
         future = self._submit_call(unload)
         await sleep_until(end_time)
         return future.done()
@@ -112,11 +124,6 @@ class ScheduledCalls:
             started_count += (is_permitted := step_count == 0 or (fits and is_in_budget))
             return is_permitted
 
-        def run_round() -> RoundOutput | None:
-            if hasattr(self._trainer, "set_cancel_event"):
-                self._trainer.set_cancel_event(cancel_event)
-            return train(replace(plan, should_continue=should_continue), cancel_event)
-
         def cancel_round() -> None:
             self._uncollected_rounds.discard(future)
             future.cancel()
@@ -132,6 +139,7 @@ class ScheduledCalls:
             finally:
                 cancel_round()
 
+        run_round = partial(train, replace(plan, should_continue=should_continue), cancel_event)
         self._uncollected_rounds.add(future := self._submit_call(run_round))
         call_number = self._call_count
         try:
@@ -155,12 +163,15 @@ class ScheduledCalls:
             or probe_start_time + add_margin(self._probe_seconds) < collection_time
         ):
             return None
-        if result is None or not result.is_checked:
+        if result is None or (result.corrupt_blocks is not None and not result.corrupt_blocks.done()):
             logger.warning(
                 "round %d has no result after its %.1f s. If the trainer needs longer, return larger times "
                 "from its measure_steps, or set the job's round_seconds",
                 *(plan.round, duration_seconds),
             )
+            result = RoundOutput(plan)
+        elif self._is_private and result.corrupt_blocks and (error := result.corrupt_blocks.exception()):
+            logger.error("the check of round %d raised %s", plan.round, type(error).__name__, exc_info=error)
             result = RoundOutput(plan)
         return replace(result, encoding_end_time=collection_time + self.schedule.max_encoding_seconds)
 
@@ -173,7 +184,7 @@ class ScheduledCalls:
         self._probe = SpeedProbe(self._measure_steps, self.schedule.steps, now + delay_seconds)
         self._submit_call(self._probe.run_once)
         run_probe = partial(self._call_hiding_errors, self._probe.run_unless_started, self._call_count)
-        asyncio.get_running_loop().call_later(delay_seconds, self._probe_thread.submit, run_probe)
+        asyncio.get_running_loop().call_later(delay_seconds, submit_to_new_thread, "fedlap-probe", run_probe)
         return self._probe_seconds
 
     def _apply_probe(self, public_time: float) -> None:

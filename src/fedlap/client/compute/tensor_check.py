@@ -60,29 +60,47 @@ class ModelCheck:
     def __init__(
         self,
         read_block: Callable[[int], Iterable[BlockBits]],
-        fingerprints: Sequence[bytes],
+        fingerprints: Sequence[bytes | None],
         confirm_block: Callable[[int], bool] = lambda _: False,
     ) -> None:
-        """If `confirm_block` returns True, the block still has its fingerprint and is not read."""
+        """If `confirm_block` returns True, the block still has its fingerprint and is not read.
+
+        A block without a fingerprint is corrupt.
+        """
         self._read_block, self._confirm_block = read_block, confirm_block
         self._unchecked_fingerprints = dict(enumerate(fingerprints))
         self._locks = [threading.Lock() for _ in fingerprints]
         self._corrupt_blocks: set[int] = set()
+        self._error: BaseException | None = None
+
+    @property
+    def has_passed(self) -> bool:
+        return not (self._unchecked_fingerprints or self._corrupt_blocks) and self._error is None
 
     def check_block(self, block: int) -> None:
+        """An error of the trainer fails the whole check, whichever thread gets it."""
         with self._locks[block]:
-            expected = self._unchecked_fingerprints.pop(block, None)
-            if expected is not None and not self._has_fingerprint(block, expected):
-                self._corrupt_blocks.add(block)
+            if block not in self._unchecked_fingerprints:
+                return
+            try:
+                if not self._has_fingerprint(block, self._unchecked_fingerprints[block]):
+                    self._corrupt_blocks.add(block)
+            except BaseException as error:
+                self._error = error
+            del self._unchecked_fingerprints[block]
 
-    def _has_fingerprint(self, block: int, expected: bytes) -> bool:
+    def _has_fingerprint(self, block: int, expected: bytes | None) -> bool:
+        if expected is None:
+            return False
         try:
             return self._confirm_block(block) or compute_fingerprint(self._read_block(block)) == expected
         except IntegrityError:
             return False
 
     def check_all_blocks(self) -> set[int]:
-        """Return the corrupt blocks."""
+        """Return the corrupt blocks. Raise the trainer's error if a block could not be read."""
         for block in range(len(self._locks)):
             self.check_block(block)
+        if self._error is not None:
+            raise self._error
         return self._corrupt_blocks
