@@ -87,6 +87,7 @@ def check_records(
         "counted_updates": sum(len(listed.contributions) for _, listed in rounds),
         "counted_by_party": Counter(get_party(x.client_id) for _, item in rounds for x in item.contributions),
         "answers": Counter(answer.status for answer in answers),
+        "stale_refusals": len(history.get_records(records.UpdateRefused)),
         "hashed_rounds": sum(
             item.step_count > 0 and get_party(item.client_id) == "device"
             for item in history.get_records(records.RoundTrained)

@@ -102,7 +102,7 @@ def _assign_records(history: History, all_ids: list[str]) -> Iterator[tuple[str,
             case records.ReleaseServed() | records.MaskSumServed():
                 if record.descriptor_digest in job_ids:  # Otherwise the job is lost, which the audit reports.
                     yield job_ids[record.descriptor_digest], record
-            case records.EvaluationPublished():
+            case records.EvaluationPublished() | records.UpdateRefused():
                 yield record.job_id, record
             case records.RoundTrained():
                 yield find_open_job(record.client_id, record.start_time), record

@@ -1,5 +1,7 @@
 """The audit can fail: each test plants one bug in the real servers or client, and runs a job."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,9 @@ from fedlap.aggregation.schemes.plain import PlainScheme
 from fedlap.aggregator.check_in.replies import describe_job
 from fedlap.client import events
 from fedlap.client.state.job import JobState
+from fedlap.client.state.operations import DeleteUpdate
+from fedlap.client.state.uploads import Upload
+from fedlap.client.upload.request import UploadRequest
 from fedlap.codec.update import UpdateValidator
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobSpec
@@ -14,6 +19,7 @@ from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.replication.leadership import Leadership
 from fedlap.simulation.fleet import session
 from fedlap.simulation.fleet.spec import Behaviour
+from fedlap.simulation.history import RoundTrained, UpdateRefused
 from tests.support.cluster import wait_until
 from tests.support.fleet import audit_run, open_model_store, run_fleet
 from tests.support.trainer import create_tiny_model
@@ -123,6 +129,39 @@ async def test_announcement_before_the_majority(tmp_path, monkeypatch):
     async with start_job(tmp_path, coordinator_count=3):
         pass
     assert_only_violation(tmp_path, "P1", "announced before a majority held it", replica_count=3)
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+async def test_stale_update_whose_answer_never_arrives(tmp_path, monkeypatch, is_planted):
+    send_body, delayed_requests = UploadRequest.send_body, []
+
+    async def delay_request(request, http, url):
+        if request._update.round != 3 or delayed_requests:
+            return await send_body(request, http, url)
+        delayed_requests.append((request, http, url))
+        await asyncio.Event().wait()
+
+    def delete_update(upload, delivery, servers, now):
+        upload.unanswered_count, upload.local_operation = 0, DeleteUpdate(delivery.update)
+
+    def has_trained_again():
+        refusal = run.list_records(UpdateRefused)[0]
+        spans = (item for item in run.list_records(RoundTrained) if item.client_id == refusal.client_id)
+        return any(item.start_time > refusal.time and item.round >= 5 for item in spans)
+
+    monkeypatch.setattr(UploadRequest, "send_body", delay_request)
+    if is_planted:
+        monkeypatch.setattr(Upload, "_settle_outcome", delete_update)
+    async with start_job(tmp_path, replace(PLAIN_SPEC, rounds=40, min_updates=2)) as run:
+        await run.wait_for_install(4)
+        await run.operator.control_job("fleet", "pause")
+        assert (await send_body(*delayed_requests[0])).status == "stale"
+        await run.operator.control_job("fleet", "resume")
+        await wait_until(has_trained_again)
+    if is_planted:
+        assert_only_violation(tmp_path, "P4", "after an aggregator refused its update of round 3 as stale")
+    else:
+        assert audit_run(tmp_path) == []
 
 
 async def test_stale_update_without_a_resync(tmp_path, monkeypatch):

@@ -28,6 +28,7 @@ from fedlap.simulation.fleet.spec import Behaviour, ClientFault, PhoneSpec, Work
 from fedlap.simulation.fleet.worker import create_population
 from fedlap.simulation.history import VersionInstalled
 from fedlap.simulation.history_files import History, HistoryWriter
+from fedlap.simulation.host.refusal_recorder import record_refusals
 from fedlap.simulation.host.release_recorder import create_recording_endpoints
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from fedlap.simulation.scenario.plan import get_phone_index
@@ -139,6 +140,7 @@ async def run_fleet(
         # This process may still hold the plain spool files of an earlier test's aggregators.
         watch_spools(directory / "history", lambda: {"aggregators": os.getpid()}, directory.resolve()),
         mock.patch.dict(ENDPOINTS, create_recording_endpoints(writer)),
+        record_refusals(writer),
     ):
         async with run_tasks(servers), OperatorClient(profile, retry_seconds=120) as operator:
             await operator.submit_job(

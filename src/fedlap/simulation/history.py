@@ -116,6 +116,19 @@ class UploadAnswered(JobRecord, frozen=True):
     """The phone had already sent every byte of this payload."""
 
 
+class UpdateRefused(JobRecord, frozen=True):
+    """An aggregator answered "stale", by its own record."""
+
+    round: int
+    digest: str
+
+
+class LateDeliveryPlanned(JobRecord, frozen=True):
+    """The phone will send this update behind its client's back, which learns only of an answer."""
+
+    digest: str
+
+
 class DownloadFinished(JobRecord, frozen=True):
     """One download request, complete or not."""
 
@@ -240,6 +253,8 @@ Record = (
     | RoundTrained
     | UpdateCreated
     | UploadAnswered
+    | UpdateRefused
+    | LateDeliveryPlanned
     | DownloadFinished
     | ManifestAccepted
     | VersionInstalled

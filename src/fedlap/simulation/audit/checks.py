@@ -78,6 +78,7 @@ def audit_history(
         counting.check_answers(ledger, history, majority_times, clock_tolerance_seconds),
         phones.check_checksums(ledger, history),
         phones.check_resyncs(ledger, history),
+        phones.check_refused_updates(ledger, history, clock_tolerance_seconds),
         budget.check_budgets(ledger, history),
     ]
     if ledger.job.masking is not None:

@@ -1,5 +1,6 @@
 """P3 and the phones' part of P4: the order of versions, checksums, and the resync after a stale update."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import chain
@@ -9,9 +10,12 @@ from fedlap.simulation.history import (
     BlockCorrected,
     DownloadFinished,
     JobOpened,
+    LateDeliveryPlanned,
     ManifestAccepted,
     PresenceChanged,
     RoundTrained,
+    UpdateCreated,
+    UpdateRefused,
     UploadAnswered,
     VersionInstalled,
     compute_model_digest,
@@ -105,3 +109,42 @@ def check_resyncs(ledger: Ledger, history: History) -> Iterator[Violation]:
                     f"without a resync of blocks {sorted(blocks)}",
                 )
             blocks.clear()
+
+
+def check_refused_updates(
+    ledger: Ledger, history: History, clock_tolerance_seconds: float
+) -> Iterator[Violation]:
+    """The same for each refusal that an aggregator has recorded, whether or not the answer arrived.
+
+    A phone that has given a request up may resync before the request arrives. It cannot know of the
+    refusal before it has the version that makes the update stale.
+    """
+    creation_times = {(item.client_id, item.digest): item.time for item in history.get_records(UpdateCreated)}
+    for late in history.get_records(LateDeliveryPlanned):
+        creation_times.pop((late.client_id, late.digest), None)
+    spans: dict[str, list[RoundTrained]] = defaultdict(list)
+    resyncs: dict[tuple[str, int | None], list[float]] = defaultdict(list)
+    for span in history.get_records(RoundTrained):
+        spans[span.client_id].append(span)
+    for download in history.get_records(DownloadFinished):
+        if download.full_block is not None:
+            resyncs[download.client_id, download.full_block].append(download.time)
+    for change in history.get_records(PresenceChanged):
+        if change.is_disk_replaced:
+            resyncs[change.client_id, None].append(change.time)
+    for refusal in history.get_records(UpdateRefused):
+        client_id, job = refusal.client_id, ledger.job
+        if (created_at := creation_times.pop((client_id, refusal.digest), None)) is None:
+            continue
+        block, stale_version = job.schedule[refusal.round - 1], job.get_base_version(refusal.round) + 2
+        times = (*resyncs[client_id, block], *resyncs[client_id, None])
+        resynced_at = min((time for time in times if time > created_at), default=math.inf)
+        for span in spans[client_id]:
+            is_after_refusal = refusal.time + clock_tolerance_seconds < span.start_time < resynced_at
+            if is_after_refusal and job.get_base_version(span.round) >= stale_version:
+                yield Violation(
+                    "P4",
+                    f"{client_id} trained round {span.round} after an aggregator refused its update of "
+                    f"round {refusal.round} as stale, without a resync of block {block}",
+                )
+                break

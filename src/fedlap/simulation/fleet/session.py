@@ -37,7 +37,7 @@ from fedlap.simulation.fleet.misbehaviour import (
 )
 from fedlap.simulation.fleet.recorder import Recorder
 from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
-from fedlap.simulation.history import TimedRecord, UpdateCreated
+from fedlap.simulation.history import LateDeliveryPlanned, TimedRecord, UpdateCreated
 from fedlap.simulation.network.shaping import LinkPool
 from fedlap.simulation.results import FaultObserved
 from fedlap.simulation.scenario.availability import Task
@@ -178,6 +178,7 @@ class Session:
             return await store.save_update(await self._add_defect(update, record))
         self._recorder.write_record(record)
         if self._generator.random() < self._behaviour.delayed_fraction:
+            self._recorder.write_record(LateDeliveryPlanned(time.time(), record.client_id, record.digest))
             is_repeat = self._generator.random() < _REPEATED_SHARE
             task = self._tasks.create_task(self._deliver_late(update, "repeat" if is_repeat else "held_back"))
             self._late_deliveries.add(task)

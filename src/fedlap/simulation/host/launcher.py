@@ -6,6 +6,7 @@ At a trigger the process prints it and blocks until it reads ContinueStep. At th
 its process group, so that no server outlives its runner.
 """
 
+import contextlib
 import functools
 import os
 import signal
@@ -130,7 +131,12 @@ def main() -> None:
         from fedlap.simulation.host.release_recorder import create_recording_endpoints
 
         ENDPOINTS.update(create_recording_endpoints(writer, options.sum_ranges))
-    run_node(Path(options.node_directory))
+    with contextlib.ExitStack() as stack:
+        if options.role == "aggregator":
+            from fedlap.simulation.host.refusal_recorder import record_refusals
+
+            stack.enter_context(record_refusals(writer))
+        run_node(Path(options.node_directory))
 
 
 if __name__ == "__main__":
