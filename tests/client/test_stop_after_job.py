@@ -1,0 +1,48 @@
+"""With stop_after_job, another job that borrows the client does not end it while its own job is open."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.client import events
+from fedlap.client.state import operations as ops
+from fedlap.protocol.device_messages import CheckInReply
+from tests.client.machine import Driver, create_chain
+from tests.client.test_concurrent_jobs import confirm_receipt, invite_client
+
+pytestmark = pytest.mark.xfail(strict=True, reason="the end of any job ends the client")
+
+
+def start_borrowed_client(is_refused):
+    """Return a client that has trained `job`, and has finished or refused `second`."""
+    driver = Driver(create_chain(0), stop_after_job=True).start()
+    driver.announce(0, {1: None})
+    driver.train_round()
+    confirm_receipt(driver)
+    descriptor = create_chain(0, job_id="second").descriptor
+    invite_client(driver, create_chain(0, descriptor=replace(descriptor, format_version=5 - is_refused)))
+    if is_refused:
+        driver.wake()
+        driver.end(ops.SendCheckIn, CheckInReply(False, open_job_ids=("job", "second")))
+    else:
+        driver.announce(0, is_finished=True, position=(9, 0), open_job_ids=("job",))
+    assert driver.list_actions(events.JobRefused if is_refused else events.JobCompleted)
+    assert not driver.list_actions(ops.Exit)
+    return driver
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_client_returns_to_its_job_and_exits_at_its_end(is_refused):
+    driver = start_borrowed_client(is_refused)
+    invite_client(driver, create_chain(3))
+    driver.end(ops.SendCheckIn, CheckInReply(False, open_job_ids=("job",)))
+    assert not driver.list_actions(ops.Exit)
+    invite_client(driver, driver.chain)
+    driver.announce(3, is_finished=True, position=(9, 0))
+    assert driver.list_actions(ops.Exit) == [ops.Exit()]
+
+
+def test_client_exits_if_its_job_ends_without_it():
+    driver = start_borrowed_client(is_refused=False)
+    driver.wake()
+    driver.uninvite()
+    assert driver.list_actions(ops.Exit) == [ops.Exit()]
