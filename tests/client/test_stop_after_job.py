@@ -9,8 +9,6 @@ from fedlap.protocol.device_messages import CheckInReply
 from tests.client.machine import Driver, create_chain
 from tests.client.test_concurrent_jobs import confirm_receipt, invite_client
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the end of any job ends the client")
-
 
 def start_borrowed_client(is_refused):
     """Return a client that has trained `job`, and has finished or refused `second`."""

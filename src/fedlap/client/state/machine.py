@@ -326,13 +326,21 @@ class ClientMachine:
         if (job := self.job) is not None and self.phase != "opening":
             if self._is_open(job):
                 self._inactive_jobs.add_job(describe_inactive_job(job, snapshot))
-            elif self._stop_after_job and self._is_awaiting_end(job):
+            elif self._should_stop() and self._is_awaiting_end(job):
                 job_id = job.chain.descriptor.job_id
                 message = f"another job replaced {job_id} before its final version was installed"
                 self._actions.append(ops.Exit(ConflictError(message)))
             job.compute.example_count = None
-        self._ending_digest = None
+        self._ending_digest = self._exit = None
         self._enter_phase("opening", ops.OpenChain(descriptor_digest, self._has_foreign_job))
+
+    def _should_stop(self) -> bool:
+        """A job that borrows the client does not end it while one that it has trained is open."""
+        is_evaluation = self.job is not None and self.job.chain.descriptor.comparison is not None
+        return self._stop_after_job and not any(
+            item.declined_unix_time is None and (item.contributed_rounds or is_evaluation)
+            for item in self._inactive_jobs.jobs
+        )
 
     def _is_awaiting_end(self, job: JobState) -> bool:
         is_ending = job.chain.descriptor_digest == self._ending_digest and not job.privacy.violation
@@ -416,7 +424,7 @@ class ClientMachine:
                 self._exit = self._exit or ops.Exit(error if is_failure else None)
         elif job is not None and job.compute.example_count == 0:
             logger.warning("the trainer has no usable examples")
-        if self._stop_after_job and self._exit is not None:
+        if self._should_stop() and self._exit is not None:
             self._actions.append(self._exit)
         self._disk_backoff.reset()
         self._leave(snapshot, max(self._check_ins.reply.retry_after_seconds, _MIN_SLEEP_SECONDS))
