@@ -1,6 +1,6 @@
 """The cost of many enrolled and charged devices and a long revocation list, together on real processes.
 
-python -m benchmarks.revocations [--devices 10000000] [--count 1000000] [--permanent] [--base-port 7400]
+python -m benchmarks.revocations [--devices 10000000] [--count 1000000] [--subjects] [--base-port 7400]
 
 A stall is the longest reply of any node to /healthz, which another process requests every 10 ms.
 """
@@ -151,7 +151,7 @@ async def measure_revocations(
         ("token", "revoke", "--profile", nodes.directory / "operator.toml"),
         ("key-holder", "revoke", "--directory", holders),
     ]
-    if not options.permanent:
+    if not options.subjects:
         commands = [("issuer", "revoke", "--directory", nodes.directory)]
     for start in range(0, count := options.count, COMMAND_LENGTH):
         list_path.write_text("\n".join(f"client-{index}" for index in range(count)[start:][:COMMAND_LENGTH]))
@@ -164,9 +164,7 @@ async def measure_revocations(
             )
     for directory in (nodes.directory, holders):
         await run_command("token", "revoke", "subject:revoked", "--profile", directory / "operator.toml")
-    await run_command(
-        "key-holder", "renew", "--directory", holders
-    )  # Their directories get permanent entries.
+    await run_command("key-holder", "renew", "--directory", holders)  # Their directories get the entries.
     nodes.kill_node("issuer")
     nodes.start_node("issuer")
     await measure_step("start of the issuer", wait_for_issuer(nodes.directory))
@@ -215,7 +213,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=1_000_000)
     parser.add_argument("--devices", type=int, default=10_000_000)
-    parser.add_argument("--permanent", action="store_true", help="revoke subjects instead of at the issuer")
+    parser.add_argument("--subjects", action="store_true", help="revoke subjects instead of at the issuer")
     parser.add_argument("--base-port", type=int, default=7400)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as root:

@@ -17,6 +17,7 @@ None of the rejected options was built.
 
 ## Expiry without a clock
 
+[C1](bugs/r6-C1-lost-device-revocation.md) replaced the following design with permanent entries.
 An expiry by uptime alone is not enough. A token from an issuer whose clock was fast outlives any fixed uptime, and so does every token at a node whose clock is slow.
 So a token names a *generation*, the number of devices revoked so far. After a lifetime of uptime the issuer adds `before:GENERATION`, the entry that replaced machines already use,
 and the leader drops the entries that it implies. The list still only grows in meaning, so its merge by union is unchanged. Retiring too early would only make clients renew.

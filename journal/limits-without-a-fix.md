@@ -8,7 +8,7 @@
 | A client that is killed before it has stored a `stale` answer continues with patches, which it verifies, instead of a resync | Its disk equals that of a client whose answer was lost |
 | A restore loses a revocation after the backup if no aggregator's disk has it either. If only one that was drained or unknown at the backup has it, it applies once that joins | No copy is left, or nothing tells of it. A drained one may be gone for good, so waiting for it could halt every restore |
 | A replaced machine is admitted if a wrong clock gave it a higher [serial](../src/fedlap/security/README.md#machines) than its replacement, and neither the cluster nor that copy of the directory knew of it. Another `replace` ends that | Nothing else orders two machines that never met |
-| A single key holder loses a revocation with its disk if it was made without its directory, and no coordinator has copied it yet, which they do every 2 s | No copy is left. Three key holders confirm it only once two have it |
+| The replacement of a single key holder lacks a revocation made without its directory until a coordinator returns it, which they do every 2 s | It cannot know that a coordinator exists, so it cannot wait for one |
 | A node that is cut off reports its [own health](../docs/access.md#revocation) to a token whose revocation it has missed | It cannot tell that token from the one of the operator who must repair it. Refusing both would hide why there is no leader |
 | An aggregator that secretly keeps dropped updates of a plain round can compute the only other one | A version is the exact mean, and a received update cannot be taken back. The only alternative is a round of `min_updates` that never closes |
 | With 2 clients a round, one that claims to be slow can lengthen the period 30 times | Every round needs its update, so it can delay the round as much by being slow |

@@ -23,7 +23,7 @@ from fedlap.security.tokens import read_unverified_claims
 from fedlap.transport.config import AccessProfile
 
 BOOTSTRAP_FILE_NAME = "fleet.toml"
-# Short, so that tokens and revocations expire during a run.
+# Short, so that tokens expire during a run.
 LIFETIME_SECONDS = 30.0
 _KEY_FILE_NAME = "attestation-key.pem"
 _DEVICE_COUNT = 3
