@@ -355,3 +355,14 @@ async def test_clients_that_name_many_ended_jobs_fill_a_bounded_cache(leader, mo
     assert await leader.download_path(paths["job-1"]) and await leader.download_path(paths["job-3"])
     with pytest.raises(NotFoundError):
         await leader.download_path(paths["job-2"])
+
+
+@pytest.mark.xfail(strict=True, reason="a member's attributes are ignored")
+async def test_member_that_returns_with_excluded_attributes_is_not_invited(leader):
+    await leader.start_job(job_id="job-2", eligibility={"locale": "de-DE"})
+    await exchange_reports(leader, job_id="job-2")
+    for locale in ("fr-FR", "de-DE"):
+        reply = await send_check_in(leader, "member", job_id="job-2", attributes={"locale": locale})
+        (report,) = await wait_for_reports(leader)
+        assert (reply.is_invited, bool(reply.assignments)) == (locale == "de-DE",) * 2
+        assert report.check_in.attributes == {"locale": locale}

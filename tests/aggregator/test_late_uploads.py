@@ -4,9 +4,17 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.coordinator.aggregators.pool import LiveAggregator
+from fedlap.coordinator.commit.attempt import SealAttempt
+from fedlap.coordinator.commit.selection import select_contributions
 from fedlap.protocol import seal_messages as messages
 from fedlap.protocol.errors import FencedError, ForbiddenError, UnavailableError
+from fedlap.protocol.log import LogReference
+from fedlap.protocol.node_messages import ClusterView
+from fedlap.runtime.retry import AdaptiveTimeout
 from tests.support.aggregators import start_stalled_upload
 from tests.support.cluster import wait_until
 
@@ -22,6 +30,10 @@ EXPECTED_STATUS_BY_MOMENT = {
     "reduced 2": "round_closed",
     "after seal 2": "stale",
 }
+
+
+def get_digest(payload):
+    return hash_update(payload).digest
 
 
 async def wait_for_update(leader, aggregator_index, client_id):
@@ -177,3 +189,36 @@ async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_up
                 await request
         else:
             assert (await request).status == "counted"
+
+
+@pytest.mark.xfail(strict=True, reason="the update with more steps is selected")
+@pytest.mark.parametrize("first_index", [0, 1])
+async def test_second_update_at_another_aggregator_never_replaces_the_first(leader, first_index):
+    first, second = sorted((leader.create_payload(1, seed) for seed in (0, 1)), key=get_digest)
+    for aggregator_index in (0, 1):
+        await leader.send_upload("other", 1, leader.create_payload(1, 2), aggregator_index)
+    await leader.send_upload("client", 1, first, first_index)
+    await asyncio.sleep(1.0)  # The time of a round, which exceeds the difference between two replies' delays.
+    await leader.send_upload("client", 1, second, 1 - first_index)
+    await leader.send_upload("third", 1, leader.create_payload(1, 3), first_index)
+    label = messages.SealLabel("job-1", 1, leader.epoch, next(leader.message_numbers))
+    aggregators = {
+        node_id: LiveAggregator(address, await leader.get_status(address.url), 0.0, 0.0)
+        for node_id, address in leader.addresses.items()
+    }
+    attempt = SealAttempt(leader.node.http, aggregators, label, 60, 60, AdaptiveTimeout(), lambda: None, "")
+
+    replies = await attempt.freeze_round()
+
+    selected, *_ = select_contributions(leader.job, replies.values())
+    assert selected.digest == get_digest(first)
+
+
+@pytest.mark.xfail(strict=True, reason="every round of an ended job has an outcome")
+async def test_round_after_a_restored_jobs_last_version_gets_no_final_answer(leader):
+    payload, headers = leader.create_payload(1, 0), {"Fedlap-Ticket": leader.create_ticket(1)}
+    job = replace(leader.job_views["job-1"], open_rounds=(), is_restored=True)
+    view = ClusterView(leader.epoch, {"job-1": job}, LogReference(tail=("job-1",)))
+    await leader.exchange_messages(leader.urls[0], view=view)
+    with pytest.raises(ForbiddenError, match="job-1 has ended"):
+        await leader.send_upload("client", 1, payload, headers=headers)

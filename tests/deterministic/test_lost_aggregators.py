@@ -1,0 +1,99 @@
+"""An aggregator that the leader has lost neither keeps its updates nor can compute another."""
+
+import asyncio
+
+import pytest
+
+from fedlap.aggregator.state import AggregatorState
+from fedlap.coordinator.commit import sealer
+from fedlap.protocol.privacy import PrivacyPolicy
+from tests.deterministic import faults
+from tests.deterministic.cluster import Settings, run_simulation
+
+POLICY = PrivacyPolicy(min_sum_size=3, max_epsilon="inf", allow_plain_updates=True)
+SETTINGS = Settings(rounds=1, client_count=3, clients_per_round=3, policy=POLICY, aggregator_count=2)
+
+
+@pytest.fixture
+def states(monkeypatch):
+    """Return the open AggregatorState of each node id."""
+    states, initialise, close = {}, AggregatorState.__init__, AggregatorState.close
+
+    def record_state(state, node, *arguments):
+        initialise(state, node, *arguments)
+        states[node.config.node_id] = state
+
+    def forget_state(state):
+        close(state)
+        assert not count_updates(state)
+
+    monkeypatch.setattr(AggregatorState, "__init__", record_state)
+    monkeypatch.setattr(AggregatorState, "close", forget_state)
+    return states
+
+
+def count_updates(state):
+    return sum(len(item.uploads) for item in state.list_rounds())
+
+
+async def hold_two_updates(cluster, states):
+    """Return the aggregator that has two of the three updates."""
+    await cluster.start()
+    clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
+
+    async def count_deliveries():
+        return sum(item.delivered_count for item in (await cluster.get_status()).open_rounds)
+
+    async with faults.cut(cluster, clients, aggregators[1:]):
+        while not (await cluster.get_status()).open_rounds:
+            await asyncio.sleep(0.01)
+        async with faults.cut(cluster, clients[2:], aggregators[:1]):
+            while await count_deliveries() < 2:
+                await asyncio.sleep(0.05)
+    assert count_updates(states[aggregators[0].name]) == 2
+    return aggregators[0]
+
+
+@pytest.mark.xfail(strict=True, reason="only a leader's view deletes an update")
+def test_aggregator_without_a_leader_deletes_its_updates(states):
+    async def run_schedule(cluster):
+        holder = await hold_two_updates(cluster, states)
+        async with faults.isolate(cluster, holder):
+            await asyncio.sleep(115)
+            assert count_updates(states[holder.name]) == 0
+            await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+
+
+@pytest.mark.parametrize(
+    ("fault", "max_seconds"),
+    [
+        pytest.param(
+            "isolate", 150, marks=pytest.mark.xfail(strict=True, reason="D5")
+        ),
+        pytest.param(
+            "incoming", 40, marks=pytest.mark.xfail(strict=True, reason="D5")
+        ),
+        ("kill", 30),
+    ],
+)
+def test_no_version_is_sealed_while_a_lost_aggregator_holds_all_its_updates_but_one(
+    states, monkeypatch, fault, max_seconds
+):
+    held_counts, assign_contributions = [], sealer.assign_contributions
+
+    def record_counts(selection, replies):
+        held_counts.append(count_updates(states["aggregator-1"]))
+        return assign_contributions(selection, replies)
+
+    async def run_schedule(cluster):
+        holder = await hold_two_updates(cluster, states)
+        others = [*cluster.list_hosts("coordinator"), *cluster.list_hosts("client")]
+        injections = {"incoming": lambda cluster, host: faults.cut(cluster, others, [host])}
+        async with (injections.get(fault) or getattr(faults, fault))(cluster, holder):
+            await asyncio.wait_for(cluster.wait_for_version(1), max_seconds)
+
+    monkeypatch.setattr(sealer, "assign_contributions", record_counts)
+    assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+    assert held_counts == [0]
