@@ -357,7 +357,6 @@ async def test_clients_that_name_many_ended_jobs_fill_a_bounded_cache(leader, mo
         await leader.download_path(paths["job-2"])
 
 
-@pytest.mark.xfail(strict=True, reason="a member's attributes are ignored")
 async def test_member_that_returns_with_excluded_attributes_is_not_invited(leader):
     await leader.start_job(job_id="job-2", eligibility={"locale": "de-DE"})
     await exchange_reports(leader, job_id="job-2")

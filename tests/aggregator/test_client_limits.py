@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 
-import pytest
-
 from fedlap.aggregator.download import cache, service
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import UnavailableError
@@ -13,7 +11,6 @@ from tests.aggregator.test_downloads import commit_rounds
 from tests.support.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, reason="the pacer's queue has no bound")
 async def test_pacer_refuses_a_subject_with_many_delayed_requests(monkeypatch):
     monkeypatch.setattr(request_pacer, "MAX_REQUESTS_PER_SECOND", 2)
     pacer = request_pacer.RequestPacer()
@@ -28,7 +25,6 @@ async def test_pacer_refuses_a_subject_with_many_delayed_requests(monkeypatch):
     await asyncio.wait_for(pacer.wait_for_admission("other"), 0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="files in use exceed the cache's limit without bound")
 async def test_slow_downloads_pin_a_bounded_part_of_the_disk(leader, monkeypatch):
     async def send_slowly(request, path, *arguments):
         if "stripes" in request.path:

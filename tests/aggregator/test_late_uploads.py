@@ -191,7 +191,6 @@ async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_up
             assert (await request).status == "counted"
 
 
-@pytest.mark.xfail(strict=True, reason="the update with more steps is selected")
 @pytest.mark.parametrize("first_index", [0, 1])
 async def test_second_update_at_another_aggregator_never_replaces_the_first(leader, first_index):
     first, second = sorted((leader.create_payload(1, seed) for seed in (0, 1)), key=get_digest)
@@ -214,7 +213,6 @@ async def test_second_update_at_another_aggregator_never_replaces_the_first(lead
     assert selected.digest == get_digest(first)
 
 
-@pytest.mark.xfail(strict=True, reason="every round of an ended job has an outcome")
 async def test_round_after_a_restored_jobs_last_version_gets_no_final_answer(leader):
     payload, headers = leader.create_payload(1, 0), {"Fedlap-Ticket": leader.create_ticket(1)}
     job = replace(leader.job_views["job-1"], open_rounds=(), is_restored=True)

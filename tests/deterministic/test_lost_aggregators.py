@@ -54,7 +54,6 @@ async def hold_two_updates(cluster, states):
     return aggregators[0]
 
 
-@pytest.mark.xfail(strict=True, reason="only a leader's view deletes an update")
 def test_aggregator_without_a_leader_deletes_its_updates(states):
     async def run_schedule(cluster):
         holder = await hold_two_updates(cluster, states)
@@ -66,18 +65,7 @@ def test_aggregator_without_a_leader_deletes_its_updates(states):
     assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
 
 
-@pytest.mark.parametrize(
-    ("fault", "max_seconds"),
-    [
-        pytest.param(
-            "isolate", 150, marks=pytest.mark.xfail(strict=True, reason="D5")
-        ),
-        pytest.param(
-            "incoming", 40, marks=pytest.mark.xfail(strict=True, reason="D5")
-        ),
-        ("kill", 30),
-    ],
-)
+@pytest.mark.parametrize(("fault", "max_seconds"), [("isolate", 150), ("incoming", 40), ("kill", 30)])
 def test_no_version_is_sealed_while_a_lost_aggregator_holds_all_its_updates_but_one(
     states, monkeypatch, fault, max_seconds
 ):

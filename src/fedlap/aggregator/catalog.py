@@ -33,6 +33,8 @@ class JobCatalog:
             self.revisions[digest] = Revision(block, 0, digest)
         self.is_complete = False
         """The job has ended, and the chain holds its last version."""
+        self.is_restored = False
+        """As in JobView."""
 
     async def load_manifests(self, digests: Log[str], read_blob: Callable[[str], Awaitable[bytes]]) -> None:
         """Append those of the job's manifests `digests` that the chain lacks."""
@@ -71,7 +73,7 @@ class JobCatalog:
         return change.snapshot if source.digest == get_snapshot_source(self.chain, target.block) else None
 
     def has_outcome(self, round_number: int) -> bool:
-        return self.is_complete or round_number <= self.chain.latest_version
+        return (self.is_complete and not self.is_restored) or round_number <= self.chain.latest_version
 
     def is_stale(self, round_number: int) -> bool:
         return self.chain.latest_version - self.job.get_base_version(round_number) > 1

@@ -14,6 +14,7 @@ from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import (
     FedlapError,
+    FencedError,
     IntegrityError,
     NotFoundError,
     UnauthenticatedError,
@@ -22,6 +23,7 @@ from fedlap.protocol.errors import (
 from fedlap.protocol.node_messages import ENDED_JOB_PATH, NODE_BLOB_PATH, REGISTER_PATH, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout, Backoff
+from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.storage.blobs import BlobStore
 
 _REGISTRATION_INTERVAL_SECONDS = 1.0
@@ -79,7 +81,8 @@ class CoordinatorClient:
             self._urls[node_id] = url
 
     async def register_continuously(self, address: AggregatorAddress) -> None:
-        await asyncio.gather(*(self._register_with(node_id, address) for node_id in self._urls))
+        """Return when the leader requires a new incarnation."""
+        await run_until_first_exit(*(self._register_with(node_id, address) for node_id in self._urls))
 
     async def read_blob(self, digest: str) -> bytes:
         """Return a small blob without using the disk."""
@@ -167,8 +170,8 @@ class CoordinatorClient:
         url, configured_url = self._urls[node_id], self._configured_urls[node_id]
         try:
             await post_address(url)
-        except FedlapError:
-            if url == configured_url:
+        except FedlapError as error:
+            if url == configured_url or isinstance(error, FencedError):
                 raise
             await post_address(configured_url)
             logger.info("%s answers at its configured address %s again", node_id, configured_url)
@@ -185,6 +188,9 @@ class CoordinatorClient:
                 await self._send_registration(
                     node_id, address, min(seconds, _MAX_REGISTRATION_TIMEOUT_SECONDS)
                 )
+            except FencedError as error:
+                logger.warning("%s ends this incarnation: %s", node_id, error)
+                return
             except FedlapError as error:
                 timeout.record_duration(time.monotonic() - start_time)
                 if isinstance(error, UnauthenticatedError) and self._registration_errors.get(node_id) != str(

@@ -73,8 +73,10 @@ async def limit_disk_continuously(
             available_bytes = await asyncio.to_thread(measure_available_bytes)
             peak_bytes = sum(item.quota.peak_bytes for item in state.sessions.values() if item.rounds)
             limits = compute_disk_limits(_list_cached_layouts(state), available_bytes, peak_bytes)
-            state.spool.limit_bytes = min(limits.spool_bytes, max_spool_bytes)
             cache.set_limit(limits.cache_bytes)
+            # What remains above the limit is in use, and cannot be evicted.
+            excess_bytes = max(cache.size_bytes - limits.cache_bytes, 0)
+            state.spool.limit_bytes = min(max(limits.spool_bytes - excess_bytes, 0), max_spool_bytes)
         state.update_quotas()
         for session in state.sessions.values():
             if session.rounds:

@@ -15,6 +15,7 @@ from fedlap.protocol.errors import FencedError, UnavailableError
 from fedlap.protocol.node_messages import (
     ADDRESS_NOTICE_PATH,
     EXCHANGE_PATH,
+    MAX_LEADERLESS_SECONDS,
     AddressNotice,
     ExchangeReply,
     ExchangeRequest,
@@ -41,6 +42,7 @@ class ExchangeService:
         self._check_ins = check_ins
         self._coordinators = coordinators
         self._highest = (0, 0)
+        self._received_at = time.monotonic()
         self._lock = asyncio.Lock()
         self._lineage_changed = asyncio.Event()
         self.routes = [
@@ -51,6 +53,14 @@ class ExchangeService:
     async def wait_for_other_lineage(self) -> None:
         """Return when a leader of another lineage calls. Nothing that this aggregator knows applies to it."""
         await self._lineage_changed.wait()
+
+    async def delete_unclaimed_updates(self) -> None:
+        """Only a leader's view closes a round, and no update may outlive its round."""
+        while True:
+            await asyncio.sleep(max(self._received_at + MAX_LEADERLESS_SECONDS - time.monotonic(), 1.0))
+            if time.monotonic() >= self._received_at + MAX_LEADERLESS_SECONDS:
+                for open_round in self._state.list_rounds():
+                    open_round.drop_uploads(list(open_round.uploads.values()))
 
     async def _handle_address_notice(self, request: web.Request) -> web.Response:
         notice = await read_message(request, AddressNotice)
@@ -67,7 +77,7 @@ class ExchangeService:
         async with self._lock:
             if (position := (message.epoch, message.number)) <= self._highest:
                 raise FencedError(f"request {position} does not follow request {self._highest}")
-            self._highest = position
+            self._highest, self._received_at = position, received_at
             if message.view is not None:
                 # The sender is running and holds every blob that the view names.
                 self._coordinators.prefer_coordinator(get_identity(request).subject)

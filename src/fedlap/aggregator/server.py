@@ -46,11 +46,13 @@ async def run_aggregator(directory: Path, stop_requested: asyncio.Event | None =
         await _follow_lineage(directory, stop_requested)
         if stop_requested.is_set():
             return
-        logger.warning("the coordinators continue another history, so this aggregator starts afresh")
+        logger.warning(
+            "this aggregator starts afresh, because the leader has another history or requires that"
+        )
 
 
 async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> None:
-    """Serve as one incarnation, until it has drained or a leader of another lineage calls."""
+    """Serve as one incarnation, until it has drained, a leader of another lineage calls, or one ends it."""
     async with open_node(directory) as node, contextlib.AsyncExitStack() as stack:
         executor = ThreadPoolExecutor(min(node.config.thread_count, _MAX_FOLD_THREADS), "fold")
         stack.callback(executor.shutdown, wait=False, cancel_futures=True)
@@ -92,6 +94,7 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         async with serve_routes(node, routes, lambda: state.view is not None, workers.divert_socket):
             await run_until_first_exit(
                 exchanges.wait_for_other_lineage(),
+                exchanges.delete_unclaimed_updates(),
                 drain_on_request(stop_requested, state, check_ins, coordinators),
                 coordinators.register_continuously(address),
                 state.watch_tasks(),

@@ -123,7 +123,7 @@ class JobSession:
         # No await separates the catalog's newest manifests from the following changes.
         if catalog is not self.catalog:
             self._update_rounds(())
-        self.catalog, catalog.is_complete = catalog, has_ended
+        self.catalog, catalog.is_complete, catalog.is_restored = catalog, has_ended, view.is_restored
         self._update_rounds(view.open_rounds)
         self.fence.observe_rounds(self.rounds)
 

@@ -22,6 +22,10 @@ ADDRESS_NOTICE_PATH = "/node/v1/address-notice"  # POST AddressNotice -> empty
 EXCHANGE_PATH = "/node/v1/exchange"  # Served by aggregators: POST ExchangeRequest -> ExchangeReply
 
 
+MAX_LEADERLESS_SECONDS = 100.0
+"""After this time without an exchange an aggregator deletes its updates, whose round may have closed."""
+
+
 class Registration(Message, frozen=True):
     address: AggregatorAddress
     token_id: str
@@ -34,6 +38,8 @@ class JobView(Message, frozen=True):
     """Every announced version, from 0."""
     open_rounds: tuple[int, ...]
     """Rounds that accept uploads. The aggregator drops the updates of all other rounds."""
+    is_restored: bool = False
+    """A restore ended the job, so the former data directories may hold later versions."""
 
 
 class ClusterView(Message, frozen=True):

@@ -40,6 +40,8 @@ class FreezeReply(Message, frozen=True):
     """For masked updates: the key holders' tag by update digest."""
     merged_ids: frozenset[str] = frozenset()
     """The clients whose update this aggregator cannot subtract from its sums."""
+    ages_seconds: tuple[float, ...] = ()
+    """For each of `contributions`, the time since it was complete."""
 
 
 class Redirection(Message, frozen=True):

@@ -4,23 +4,38 @@ import asyncio
 import collections
 import time
 
+from fedlap.protocol.errors import UnavailableError
+
 MAX_REQUESTS_PER_SECOND = 200
 """A few percent of an event loop. A client in a job sends at most a tenth of it."""
+MAX_DELAYED_REQUESTS = 128
+"""Of one subject. Each holds its connection's read buffer."""
 # Encoding and compressing this much takes about as long as the rest of a request.
 _REPLY_BYTES_PER_REQUEST = 2**14
 
 
 class RequestPacer:
-    """Delays the requests above the limit. A refusal would be repeated at once, and cost as much."""
+    """Delays the requests above the limit, because a refusal would be repeated at once, and cost as much."""
 
     def __init__(self) -> None:
         self._second = int(time.monotonic())
         self._request_counts: collections.Counter[str] = collections.Counter()
         """The requests that are admitted in the current second or in a later one."""
+        self._delayed_counts: collections.Counter[str] = collections.Counter()
 
     async def wait_for_admission(self, subject: str) -> None:
-        if (index := self._add_requests(subject, 1)) >= MAX_REQUESTS_PER_SECOND:
+        """Raise UnavailableError if `subject` has MAX_DELAYED_REQUESTS."""
+        if self._delayed_counts[subject] >= MAX_DELAYED_REQUESTS:
+            raise UnavailableError(f"this client already has {MAX_DELAYED_REQUESTS} delayed requests", 1.0)
+        if (index := self._add_requests(subject, 1)) < MAX_REQUESTS_PER_SECOND:
+            return
+        self._delayed_counts[subject] += 1
+        try:
             await asyncio.sleep(self._second + index / MAX_REQUESTS_PER_SECOND - time.monotonic())
+        finally:
+            self._delayed_counts[subject] -= 1
+            if not self._delayed_counts[subject]:
+                del self._delayed_counts[subject]
 
     def charge_reply(self, subject: str, size_bytes: int) -> None:
         """Count a reply that the event loop has encoded as further requests of `subject`.

@@ -24,6 +24,7 @@ from fedlap.protocol.device_messages import (
     CheckInReply,
     Ticket,
 )
+from fedlap.protocol.eligibility import is_eligible
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.fleet_messages import ClientContact
@@ -225,7 +226,9 @@ class CheckInService:
 
     def _create_reply(self, client_id: str, request: CheckIn) -> CheckInReply:
         now = time.monotonic()
-        if replies := self.invitations.find_job(client_id):
+        replies = self.invitations.find_job(client_id)
+        # A member may return with other attributes before the leader has withdrawn it.
+        if replies and is_eligible(replies.descriptor.spec.eligibility, request.attributes):
             if not self._has_leader():
                 raise UnavailableError("this aggregator has no contact with a leader", _RETRY_AFTER_SECONDS)
             return replies.create_invitation(client_id, replies.normalise_check_in(request), now)

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Callable
+from typing import NamedTuple
 
 from aiohttp import web
 
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.download.cache import FileCache
+from fedlap.aggregator.download.pins import PinnedFiles
 from fedlap.aggregator.download.revisions import Entry, RevisionBuilder
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT, RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
@@ -29,6 +31,13 @@ _CDN_CLIENT_COUNT = 4
 _MAX_REQUESTS_PER_CDN_CLIENT = 128
 
 
+class _File(NamedTuple):
+    name: str
+    max_size_bytes: int
+    is_current: bool
+    """An open round needs it, so a full cache never refuses it."""
+
+
 class DownloadService:
     def __init__(
         self, state: AggregatorState, cache: FileCache, builder: RevisionBuilder, metrics: AggregatorMetrics
@@ -38,6 +47,7 @@ class DownloadService:
         self._builder = builder
         self._metrics = metrics
         self._admission = RequestAdmission(state.load)
+        self._pins = PinnedFiles()
         routes = [web.get(BLOB_PATH, self._handle_blob), web.get(REVISION_PATH, self._handle_revision)]
         signed_routes = [web.get(format_cdn_path(item.path), item.handler, roles=PUBLIC) for item in routes]
         self.routes = routes + signed_routes
@@ -83,15 +93,15 @@ class DownloadService:
 
     async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]
-        async with self._admit_request(request):
+        async with self._admit_request(request) as client_id:
             if (catalog := await self._find_catalog(lambda item: digest in item.blob_sizes)) is None:
                 raise NotFoundError(f"there is no downloadable blob {digest[:64]}")
             version = catalog.patch_versions.get(digest)
             if version is not None:
                 await reach_step("download.requested", version, catalog.job.job_id)
-            return await self._send_entry(
-                request, self._builder.open_blob(digest), "patch" if version else "blob"
-            )
+            file = _File(digest, catalog.blob_sizes[digest], _is_current(catalog, version))
+            entry = self._builder.open_blob(digest)
+            return await self._send_entry(request, client_id, file, entry, "patch" if version else "blob")
 
     async def _handle_revision(self, request: web.Request) -> web.StreamResponse:
         digest, source_name = request.match_info["digest"], request.match_info["source"]
@@ -101,20 +111,21 @@ class DownloadService:
             if catalog is None:
                 raise NotFoundError(f"there is no revision {request.path[:200]}")
             target, source = catalog.revisions[digest], catalog.revisions.get(source_name)
+            blocks = catalog.job.layout.blocks
+            is_current = source_name == "raw" and _is_current(catalog, target.version)
+            file = _File(f"{digest}/{source_name}", blocks[target.block].size_bytes, is_current)
             if source_name == "raw":
                 await reach_step("download.requested", target.version, catalog.job.job_id)
-                return await self._send_entry(
-                    request, self._builder.open_raw(catalog, target, client_id), "raw"
-                )
+                entry = self._builder.open_raw(catalog, target, client_id)
+                return await self._send_entry(request, client_id, file, entry, "raw")
             if source is None:
                 entry = self._builder.open_stripes(catalog, target, _STRIPE_COUNTS[source_name], client_id)
-                return await self._send_entry(request, entry, source_name.partition("-")[0])
-            blocks = catalog.job.layout.blocks
+                return await self._send_entry(request, client_id, file, entry, source_name.partition("-")[0])
             # Blocks with identical content share one catalog entry, so sizes are compared, not indexes.
             if blocks[source.block].parameter_count != blocks[target.block].parameter_count:
                 raise NotFoundError(f"{source_name} and {digest} are revisions of different blocks")
             entry = self._builder.open_patch(catalog, source, target, client_id)
-            return await self._send_entry(request, entry, "jump")
+            return await self._send_entry(request, client_id, file, entry, "jump")
 
     async def _find_catalog(self, has_file: Callable[[JobCatalog], bool]) -> JobCatalog | None:
         def find_match() -> JobCatalog | None:
@@ -128,7 +139,17 @@ class DownloadService:
             raise UnavailableError("this aggregator has no view yet", 1.0)
         return catalog
 
-    async def _send_entry(self, request: web.Request, entry: Entry, kind: str) -> web.StreamResponse:
+    async def _send_entry(
+        self, request: web.Request, client_id: str, file: _File, entry: Entry, kind: str
+    ) -> web.StreamResponse:
+        if not file.is_current:
+            self._pins.require_space(file.name, client_id, self._cache.limit_bytes)
         self._metrics.downloads.labels(kind).inc()
-        async with entry as file:
-            return await send_file(request, file.path, file.digest, self._admission.create_grant_header())
+        with self._pins.pin_file(file.name, client_id, file.max_size_bytes):
+            async with entry as item:
+                self._pins.set_size(file.name, item.size_bytes)
+                return await send_file(request, item.path, item.digest, self._admission.create_grant_header())
+
+
+def _is_current(catalog: JobCatalog, version: int | None) -> bool:
+    return bool(version) and version in (catalog.chain.latest_version - 1, catalog.chain.latest_version)

@@ -99,8 +99,10 @@ class SealService:
         self._metrics.seals.inc()
         contributions = tuple(open_round.contributions[client_id] for client_id in candidates)
         merged_ids = candidates & open_round.merged_ids
+        ages = tuple(round(open_round.frozen_at - open_round.completion_times[key], 3) for key in candidates)
+        tags = open_round.credential_tags
         return create_compressed_response(
-            request, api.FreezeReply(state.incarnation, contributions, open_round.credential_tags, merged_ids)
+            request, api.FreezeReply(state.incarnation, contributions, tags, merged_ids, ages)
         )
 
     async def _handle_select(self, request: web.Request) -> web.Response:

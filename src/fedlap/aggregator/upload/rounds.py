@@ -69,6 +69,8 @@ class OpenRound:
         """The key holders answer that they do not serve the job, so no link delays `unchecked`."""
         self.contributions: dict[str, Contribution] = {}
         """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
+        self.completion_times: dict[str, float] = {}
+        """Monotonic, of `contributions`."""
         self.merged_ids: set[str] = set()
         """The clients whose update only the sums hold."""
         self.credential_tags: dict[str, str] = {}
@@ -179,17 +181,19 @@ class OpenRound:
             self._discard_upload(upload)
         elif upload.contribution is not None and self.job.masking is None:
             self.contributions[upload.client_id] = upload.contribution
+            self.completion_times[upload.client_id] = time.monotonic()
         elif upload.contribution is not None:
             self.unchecked.setdefault(upload, time.monotonic())
             self.changed.notify()
 
     def record_verdicts(self, results: Iterable[tuple[SpooledUpload, CheckResult]]) -> None:
         for upload, result in results:
-            if self.unchecked.pop(upload, None) is None:
+            if (completion_time := self.unchecked.pop(upload, None)) is None:
                 continue  # It was dropped during its range check.
             assert upload.contribution is not None
             if result.verdict == "accepted":
                 self.contributions[upload.client_id] = upload.contribution
+                self.completion_times[upload.client_id] = completion_time
                 self.credential_tags[upload.digest] = result.credential_tag
             else:
                 upload.error = InvalidUpdateError(result.verdict, _REFUSAL_MESSAGES[result.verdict])

@@ -34,6 +34,7 @@ class Announcer:
                 job.descriptor_digest,
                 job.manifest_digests.reference,
                 tuple(cohort.round for cohort in job.cohorts),
+                job.is_restored,
             )
             for job in state.list_announced_jobs()
             if not self._supervisor.is_unannounceable(job)

@@ -143,6 +143,8 @@ class AggregatorChannels:
                 slow_timeout.record_duration(time.monotonic() - start_time if is_slow else 0.0)
                 if is_aggregator_lost(failure_count, is_timeout, has_other_answered):
                     pool.drop_aggregator(node_id, error)
+                    if not (is_timeout or pool.registry.may_be_running(node_id)):
+                        pool.absent.forget_aggregator(node_id)  # Its files ended with its process.
                     self._sessions[node_id] = _Session(has_failed=True)
                     await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             else:

@@ -99,8 +99,19 @@ class SealAttempt:
 
     async def freeze_round(self) -> dict[str, api.FreezeReply]:
         self._is_frozen = True
-        labels = dict.fromkeys(self._aggregators, self._label)
-        return await self._send_messages(api.FREEZE_PATH, labels, api.FreezeReply)
+        start_time = time.monotonic()
+
+        async def freeze_aggregator(node_id: str) -> api.FreezeReply:
+            reply = (await self._send_messages(api.FREEZE_PATH, {node_id: self._label}, api.FreezeReply))[
+                node_id
+            ]
+            # The ages of all replies refer to one time, although an aggregator may answer late.
+            delay_seconds = time.monotonic() - start_time
+            return replace(reply, ages_seconds=tuple(age - delay_seconds for age in reply.ages_seconds))
+
+        return dict(
+            zip(self._aggregators, await run_all(*map(freeze_aggregator, self._aggregators)), strict=True)
+        )
 
     def set_selection(self, selection_digest: str, parts: Mapping[str, Sequence[str]]) -> None:
         """`parts` has the client ids whose updates each aggregator adds."""

@@ -143,9 +143,13 @@ class Sealer:
         """Return the selection, and its encoded contributor list."""
         replies = await attempt.freeze_round()
         await reach_step("seal.frozen")
+        round_key = chain.descriptor.job_id, chain.latest_version + 1
+        holdings = self._pool.absent.list_client_ids(*round_key)
+        absent_holdings = [client_ids for node_id, client_ids in holdings.items() if node_id not in replies]
         try:
-            selection = select_contributions(chain.descriptor, replies.values())
+            selection = select_contributions(chain.descriptor, replies.values(), absent_holdings)
         except ExposureError as error:
+            self._pool.absent.request_restarts(*round_key)
             await attempt.redirect_clients(self._plan_redirections(chain, replies, error.uncounted_ids))
             raise
         contributors = encode_contributors(chain, selection)

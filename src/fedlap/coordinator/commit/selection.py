@@ -27,14 +27,21 @@ class ExposureError(SelectionError):
         )
 
 
-def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -> list[Contribution]:
-    """Return one update per client and credential, sorted by client_id, whichever aggregator holds it.
+def select_contributions(
+    job: JobDescriptor, replies: Collection[FreezeReply], absent_holdings: Iterable[Set[str]] = ()
+) -> list[Contribution]:
+    """Return each client's first update, one per credential, sorted by client_id, wherever it is held.
 
-    Raises SelectionError if they do not suffice.
+    `absent_holdings` has, for each aggregator without a reply, the clients whose updates it may still hold.
+    Raises SelectionError if the updates do not suffice.
     """
     offered = [contribution for reply in replies for contribution in reply.contributions]
     # An aggregator whose part lacks one of its merged updates loses all of them.
     merged_ids = frozenset[str]().union(*(reply.merged_ids for reply in replies))
+    ages: dict[Contribution, float] = {}
+    for reply in replies:
+        for item, age_seconds in zip(reply.contributions, reply.ages_seconds, strict=False):
+            ages[item] = max(ages.get(item, age_seconds), age_seconds)
     selection = _keep_best(
         (
             item
@@ -43,10 +50,11 @@ def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -
             if item.client_id in reply.merged_ids or item.client_id not in merged_ids
         ),
         lambda item: item.client_id,
+        ages,
     )
     if job.masking is not None:
         tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
-        selection = _keep_best(selection, lambda contribution: tags[contribution.digest])
+        selection = _keep_best(selection, lambda contribution: tags[contribution.digest], {})
         selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
     uncounted_ids = {item.client_id for item in offered} - {item.client_id for item in selection}
     if len(selection) < job.min_updates:
@@ -55,7 +63,9 @@ def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -
             uncounted_ids,
         )
     if job.masking is None:
-        selection = _omit_exposed_updates(selection, replies)
+        held_sets = [set(reply.contributions) for reply in replies]
+        held_sets += [{item for item in selection if item.client_id in ids} for ids in absent_holdings]
+        selection = _omit_exposed_updates(selection, held_sets)
         if len(selection) < job.min_updates:
             raise ExposureError(uncounted_ids)
     return sorted(selection, key=lambda contribution: contribution.client_id)
@@ -79,10 +89,9 @@ def assign_contributions(
 
 
 def _omit_exposed_updates(
-    selection: list[Contribution], replies: Collection[FreezeReply]
+    selection: list[Contribution], held_sets: Collection[Set[Contribution]]
 ) -> list[Contribution]:
     """Return the largest subset of `selection` of which no aggregator lacks exactly one update."""
-    held_sets = [set(reply.contributions) for reply in replies]
     while True:
         lacked_lists = ([item for item in selection if item not in held] for held in held_sets)
         if (exposed := next((lacked[0] for lacked in lacked_lists if len(lacked) == 1), None)) is None:
@@ -95,6 +104,9 @@ def _rank_contribution(item: Contribution) -> tuple[int, int, int, str, str]:
 
 
 def _keep_best(
-    contributions: Iterable[Contribution], get_key: Callable[[Contribution], str]
+    contributions: Iterable[Contribution],
+    get_key: Callable[[Contribution], str],
+    ages: Mapping[Contribution, float],
 ) -> list[Contribution]:
-    return list({get_key(item): item for item in sorted(contributions, key=_rank_contribution)}.values())
+    ranked = sorted(contributions, key=lambda item: (ages.get(item, 0.0), _rank_contribution(item)))
+    return list({get_key(item): item for item in ranked}.values())

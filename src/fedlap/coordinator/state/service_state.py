@@ -77,6 +77,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """As JOB@VERSION: its origin, or its baseline and candidate. See upgrade.complete_job_records."""
     is_interrupted: bool = False
     """A restore or an upgrade cancelled the job. Neither a continuation nor `job cancel` has released it."""
+    is_restored: bool = False
+    """A backup cancelled the job, so the cluster's own data may hold later versions."""
     privacy: str = PLAIN_PRIVACY
     """The descriptor's privacy settings in words."""
     quality: JobQuality = JobQuality()

@@ -259,7 +259,7 @@ def _copy_ended_state(
         ) from error
     for job in state.jobs:
         if not job.has_ended:
-            state = state.replace_job(interrupt_job(job))
+            state = state.replace_job(replace(interrupt_job(job), is_restored=True))
     if restored_node is not None:
         state = replace(
             state,

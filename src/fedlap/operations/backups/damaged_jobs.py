@@ -44,6 +44,7 @@ def _truncate_job(job: JobRecord, version: int) -> JobRecord:
         history=Log(job.history[:version]),
         quality=JobQuality(),
         phase="cancelled",
+        is_restored=True,
     )
 
 

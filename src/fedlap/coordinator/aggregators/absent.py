@@ -1,0 +1,55 @@
+"""The updates that lost and evicted aggregators may still hold, although no seal asks them. No I/O."""
+
+import time
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from fedlap.coordinator.aggregators.registry import AggregatorRegistry
+from fedlap.protocol.device_messages import AggregatorAddress
+from fedlap.protocol.node_messages import MAX_LEADERLESS_SECONDS
+
+# An exchange can reach an aggregator after its last answer, and clocks differ in rate.
+_RETENTION_SECONDS = 1.1 * MAX_LEADERLESS_SECONDS
+
+
+class _Holding(NamedTuple):
+    incarnation: str
+    arrivals: Mapping[tuple[str, int], Sequence[str]]
+    recorded_at: float
+
+
+class AbsentHoldings:
+    def __init__(self, registry: AggregatorRegistry) -> None:
+        self._registry = registry
+        self._holdings: dict[str, _Holding] = {}
+        self._ended_incarnations: dict[str, str] = {}
+
+    def record_arrivals(
+        self, address: AggregatorAddress, arrivals: Mapping[tuple[str, int], Sequence[str]]
+    ) -> None:
+        self._holdings[address.node_id] = _Holding(address.incarnation, arrivals, time.monotonic())
+
+    def forget_aggregator(self, node_id: str) -> None:
+        """It takes part in seals again, or its process has ended."""
+        self._holdings.pop(node_id, None)
+        self._ended_incarnations.pop(node_id, None)
+
+    def list_client_ids(self, job_id: str, round_number: int) -> dict[str, set[str]]:
+        """By node id. A restart deletes the updates, and so does MAX_LEADERLESS_SECONDS without a leader."""
+        return {
+            node_id: set(client_ids)
+            for node_id, (incarnation, arrivals, recorded_at) in self._holdings.items()
+            if (client_ids := arrivals.get((job_id, round_number)))
+            and time.monotonic() < recorded_at + _RETENTION_SECONDS
+            and (
+                (address := self._registry.get_address(node_id)) is None or address.incarnation == incarnation
+            )
+        }
+
+    def request_restarts(self, job_id: str, round_number: int) -> None:
+        """Have the holders of the round's updates drop them, if their registrations still arrive."""
+        for node_id in self.list_client_ids(job_id, round_number):
+            self._ended_incarnations[node_id] = self._holdings[node_id].incarnation
+
+    def must_restart(self, address: AggregatorAddress) -> bool:
+        return self._ended_incarnations.get(address.node_id) == address.incarnation
