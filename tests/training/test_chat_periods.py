@@ -1,12 +1,15 @@
 """Only a chat's created_at decides which jobs read it."""
 
 import time
+from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
+from fedlap.training.chats import files
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import create_checkpoint, create_messages
@@ -101,3 +104,31 @@ def test_eval_describes_the_days_of_its_chats(tmp_path):
 
     assert "2 chats from 1996-01-15 to 2027-02-01; 1 chat without `created_at`" in result.stderr
     assert "2 chats in no period, because `created_at` is neither" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("epsilon", "is_skipped"),
+    [
+        pytest.param(8.0, True, marks=pytest.mark.xfail(strict=True, reason="it reads every chat")),
+        (None, False),
+    ],
+)
+def test_a_private_job_without_periods_reads_a_future_chat_only_from_the_day_before(
+    tmp_path, monkeypatch, epsilon, is_skipped
+):
+    clock = SimpleNamespace(time=lambda: datetime(2027, 1, 30, 23, tzinfo=UTC).timestamp())
+    monkeypatch.setattr(files, "time", clock)
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, DEMO_POLICY, privacy_epsilon=epsilon)
+    records = [
+        {"messages": create_messages("a", f"b{index}"), "created_at": "2027-02-01"} for index in range(50)
+    ]
+    trainer = ChatTrainer(write_records(tmp_path / "chats", records))
+
+    assert job.load_trainer(trainer) == 50 or not is_skipped
+    assert (trainer.evaluate_held_out() is None) == is_skipped
+    trainer.start_round(0, 0)
+    assert trainer.train_step() != is_skipped
+    trainer.finish_round()
+    clock.time = lambda: datetime(2027, 1, 31, tzinfo=UTC).timestamp()
+    trainer.start_round(0, 0)
+    assert trainer.train_step()
