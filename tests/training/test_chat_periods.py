@@ -106,13 +106,7 @@ def test_eval_describes_the_days_of_its_chats(tmp_path):
     assert "2 chats in no period, because `created_at` is neither" in result.stderr
 
 
-@pytest.mark.parametrize(
-    ("epsilon", "is_skipped"),
-    [
-        pytest.param(8.0, True, marks=pytest.mark.xfail(strict=True, reason="it reads every chat")),
-        (None, False),
-    ],
-)
+@pytest.mark.parametrize(("epsilon", "is_skipped"), [(8.0, True), (None, False)])
 def test_a_private_job_without_periods_reads_a_future_chat_only_from_the_day_before(
     tmp_path, monkeypatch, epsilon, is_skipped
 ):

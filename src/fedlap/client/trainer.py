@@ -75,6 +75,7 @@ class Trainer(Protocol):
 
     A job with periods needs `select_periods(self, periods: tuple[str, ...])`, which precedes each load_model.
     Unless it is empty, the trainer reads only data of the days of fedlap.protocol.periods.parse_period.
+    In a private job without periods it reads no data from periods.compute_budget_start(time.time()) on.
 
     A trainer that needs the round's number may have `set_round_number(self, round_number: int)`, which
     precedes the round's evaluation and start_round.

@@ -96,6 +96,7 @@ class ChatTrainer:
             step, error_name = str(error).partition(":")[0], type(error.__cause__).__name__
             raise ModelLoadError(f"{step}: {error_name}, see the client's log") from error
         self._guard.select_job(job)
+        self._chat_file.skip_future_chats(job.guarantee is not None and not job.spec.periods)
         self._max_length, self._round_number = encoder.max_length, 1
         self._held_out_examples: list[Example] | None = None
         self._step_deadline, self._slowdown_factor = math.inf, 1.0
@@ -161,7 +162,7 @@ class ChatTrainer:
         if self._job.guarantee is None:
             return self.dataset.count_examples()
         self._chat_file.refresh_index()
-        return int(np.count_nonzero(self._chat_file.index["reply_count"]))
+        return self._chat_file.count_replied_chats()
 
     def write_block(self, block: int, bits: BlockBits | Revision) -> None:
         self.backend.write_block(block, bits)
