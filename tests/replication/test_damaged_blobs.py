@@ -137,3 +137,20 @@ async def test_restored_blob_that_no_record_references_is_deleted(service, read_
     monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
     await service._garbage.collect_garbage()
     assert not blob_path.exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the copy overwrites the unreadable file")
+@pytest.mark.parametrize("is_copy_complete", [False, True])
+async def test_unreadable_blob_outlives_a_truncated_copy_and_yields_to_a_complete_one(
+    service, blob_path, read_errors, is_copy_complete
+):
+    read_errors[inode := blob_path.stat().st_ino] = errno.EACCES
+    await service._replica.verify_blob(blob_path.name)
+    for content in (CONTENT[:3], CONTENT if is_copy_complete else CONTENT[:4]):
+        blob_path.write_bytes(content)
+        await service._scrubber.scrub_files()
+
+    if not is_copy_complete:
+        del read_errors[inode]
+    await wait_for_restoration(service, blob_path)
+    assert os.listdir(blob_path.parent) == [blob_path.name]
