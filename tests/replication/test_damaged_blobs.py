@@ -131,7 +131,7 @@ async def test_restored_blob_that_no_record_references_is_deleted(service, read_
     read_errors[blob_path.stat().st_ino] = errno.EIO
     assert not service.blobs.verify_blob(blob_path.name)
     read_errors.clear()
-    service.blobs.recheck_damaged_blobs()
+    await wait_until(lambda: service.blobs.recheck_damaged_blobs() or service.blobs.has_blob(blob_path.name))
     assert blob_path.exists()
 
     monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
@@ -139,7 +139,6 @@ async def test_restored_blob_that_no_record_references_is_deleted(service, read_
     assert not blob_path.exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the copy overwrites the unreadable file")
 @pytest.mark.parametrize("is_copy_complete", [False, True])
 async def test_unreadable_blob_outlives_a_truncated_copy_and_yields_to_a_complete_one(
     service, blob_path, read_errors, is_copy_complete

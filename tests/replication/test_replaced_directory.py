@@ -377,7 +377,6 @@ async def test_released_blob_is_kept_although_its_copy_has_added_no_blob_yet(tmp
         assert leader.blobs.has_blob(shared_digest)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that the copy skips stays an owned one")
 async def test_released_blob_is_kept_although_a_running_copy_has_skipped_it(tmp_path, monkeypatch):
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
     async with run_leader(tmp_path, 1) as (leader, leadership, _):
@@ -403,3 +402,16 @@ async def test_copied_blob_is_kept_until_the_record_of_its_copy_arrives(tmp_path
             monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
         await service._garbage.collect_garbage()
         assert service.blobs.list_digests() == copied_digests
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused copy equals an abandoned one")
+async def test_released_blob_is_kept_although_a_paused_copy_has_skipped_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        await leadership.write(b"state", [shared_digest := leader.blobs.write_blob(b"shared")])
+        BlobStore(leader.blobs.directory).write_blob(b"copied")
+        await leadership.write(b"later", [])
+        await leader._garbage.collect_garbage()
+        monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+        await leader._garbage.collect_garbage()
+        assert leader.blobs.has_blob(shared_digest)

@@ -129,7 +129,7 @@ class BlobStore:
         self.unsynced_digests: set[str] = set()
         """Blobs of this process that may be visible although their directory entry is not durable."""
         self._relocated_digests = {path.stem for path in directory.glob(f"*{_RELOCATED_SUFFIX}")}
-        """Blobs whose regular name belongs to a damaged inode, which no rename can replace."""
+        """Blobs whose regular name belongs to a damaged inode, or is left free for a copy."""
         if not is_read_only:
             create_directory_durably(directory)
             self._delete_abandoned_files()
@@ -137,7 +137,9 @@ class BlobStore:
     def get_path(self, digest: str) -> Path:
         if not _DIGEST_PATTERN.fullmatch(digest):
             raise InvalidInputError(f"digest {digest[:80]!r} is not 64 lowercase hexadecimal digits")
-        return self.directory / (digest + _RELOCATED_SUFFIX if digest in self._relocated_digests else digest)
+        return (
+            self._get_relocated_path(digest) if digest in self._relocated_digests else self.directory / digest
+        )
 
     def has_blob(self, digest: str) -> bool:
         with contextlib.suppress(IntegrityError), convert_read_errors(digest):
@@ -177,6 +179,9 @@ class BlobStore:
     def delete_blob(self, digest: str) -> None:
         self.get_path(digest).unlink(missing_ok=True)
 
+    def _get_relocated_path(self, digest: str) -> Path:
+        return self.directory / (digest + _RELOCATED_SUFFIX)
+
     def _publish_file(self, path: Path, digest: str) -> None:
         if self._is_durable:
             self.unsynced_digests.add(digest)
@@ -185,7 +190,7 @@ class BlobStore:
         except OSError as error:
             if error.errno not in CORRUPTION_ERRNOS:
                 raise
-            os.replace(path, self.directory / (digest + _RELOCATED_SUFFIX))
+            os.replace(path, self._get_relocated_path(digest))
             self._relocated_digests.add(digest)
         if self._is_durable:
             sync_directory(self.directory)

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedlap.replication.storage.owned_blobs import OwnedBlobStore
-from fedlap.storage.blobs import Fingerprint, compute_file_digest
+from fedlap.storage.blobs import Fingerprint, compute_file_digest, verify_file
 from fedlap.storage.durable import sync_files
 
 _RETRY_PAUSE_RATIO = 9
@@ -23,7 +23,10 @@ class _Damage(NamedTuple):
 
 
 class ReplicaBlobStore(OwnedBlobStore):
-    """A damaged file stays in place until a verified copy replaces it, because it may be the last one."""
+    """A damaged file stays until a verified copy replaces it, because it may be the last one.
+
+    An unreadable file is relocated meanwhile, so that an operator's copy cannot overwrite it.
+    """
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
@@ -68,22 +71,41 @@ class ReplicaBlobStore(OwnedBlobStore):
                 pause_seconds = _RETRY_PAUSE_RATIO * (time.monotonic() - start_time)
                 is_intact, damage = False, _Damage(None, time.monotonic() + pause_seconds)
             if damage is None:
-                self._damages.pop(digest, None)
+                if self._damages.pop(digest, None) and is_intact:
+                    self._restore_name(digest)
                 return is_intact
             if fingerprint == self.read_fingerprint(digest):
                 if digest not in self._damages:
                     logger.error("blob %s is corrupt or unreadable, and counts as missing", digest)
                     self.damaged_count += 1
                 self._damages[digest] = damage
+                if damage.mismatch_fingerprint is None:
+                    with suppress(OSError):  # A damaged inode cannot be renamed.
+                        self._relocate_file(digest)
                 return False
 
     def recheck_damaged_blobs(self) -> None:
         """Verify the files again that were unreadable, or have changed."""
         for digest, (fingerprint, retry_time) in self._damages.copy().items():
+            if digest in self._relocated_digests and verify_file(self.directory / digest, digest):
+                sync_files([self.directory / digest])
+                self.delete_blob(digest)
+                self._relocated_digests.discard(digest)
+                fingerprint, retry_time = None, 0.0
             is_unchanged = fingerprint is not None and fingerprint == self.read_fingerprint(digest)
             if time.monotonic() >= retry_time and not is_unchanged and self.verify_blob(digest):
                 logger.warning("blob %s is readable again, and matches its digest", digest)
 
     def _publish_file(self, path: Path, digest: str) -> None:
         super()._publish_file(path, digest)
-        self._damages.pop(digest, None)
+        if self._damages.pop(digest, None):
+            self._restore_name(digest)
+
+    def _relocate_file(self, digest: str) -> None:
+        self.get_path(digest).rename(self._get_relocated_path(digest))
+        self._relocated_digests.add(digest)
+
+    def _restore_name(self, digest: str) -> None:
+        with suppress(OSError):  # The regular name may belong to a damaged inode.
+            self.get_path(digest).replace(self.directory / digest)
+            self._relocated_digests.discard(digest)

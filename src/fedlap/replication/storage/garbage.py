@@ -9,7 +9,7 @@ from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import GraphChange
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.replication.storage.owned_blobs import OwnedBlobStore
-from fedlap.storage.blobs import CORRUPTION_ERRNOS
+from fedlap.storage.blobs import CORRUPTION_ERRNOS, Fingerprint
 
 INTERVAL_SECONDS = 2.0
 GRACE_SECONDS = 120.0
@@ -28,6 +28,9 @@ class GarbageCollector:
         self._released_times: dict[str, float] = {}
         """Monotonic time at which a record stopped referencing a blob. Such a blob needs no grace."""
         self._added_blobs: list[str] = []
+        self._foreign_files = self._list_foreign_files()
+        self._copied_at = -math.inf
+        """When another process was last seen to add or change an unreferenced file."""
         replica.change_observers.append(self._observe_change)
 
     def pin_blob(self, digest: str, seconds: float) -> None:
@@ -55,7 +58,10 @@ class GarbageCollector:
         candidates = {*self._blobs.write_times.copy(), *self._released_times}
         if added_blobs:
             await asyncio.to_thread(self._adopt_blobs, added_blobs)
-        for digest in sorted(filter(self._is_expired, candidates)):
+        expired_blobs = sorted(filter(self._is_expired, candidates))
+        if self._released_times and await self._is_copy_running():
+            expired_blobs = [digest for digest in expired_blobs if digest not in self._released_times]
+        for digest in expired_blobs:
             try:
                 await self._delete_blob(digest)
             except OSError as error:
@@ -74,6 +80,24 @@ class GarbageCollector:
     def _adopt_blobs(self, digests: list[str]) -> None:
         self._disk.own_directory.require_ownership()
         self._blobs.adopt_blobs(digests)
+
+    def _list_foreign_files(self) -> set[tuple[str, Fingerprint | None]]:
+        blobs, live_blobs = self._blobs, self._replica.live_blobs
+        return {
+            (digest, blobs.read_fingerprint(digest))
+            for digest in blobs.list_digests()
+            if digest not in live_blobs and not blobs.is_owned(digest)
+        }
+
+    async def _is_copy_running(self) -> bool:
+        """A copy into the directory may have skipped a file that it shares with the replica's own record."""
+        previous_files, self._foreign_files = (
+            self._foreign_files,
+            await asyncio.to_thread(self._list_foreign_files),
+        )
+        if self._foreign_files - previous_files:
+            self._copied_at = time.monotonic()
+        return time.monotonic() < self._copied_at + GRACE_SECONDS
 
     def _is_expired(self, digest: str) -> bool:
         deadline = max(time.monotonic() - GRACE_SECONDS, self._released_times.get(digest, -math.inf))

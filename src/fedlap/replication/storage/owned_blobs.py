@@ -42,6 +42,9 @@ class OwnedBlobStore(BlobStore):
             return get_fingerprint(self.get_path(digest).stat())
         return None
 
+    def is_owned(self, digest: str) -> bool:
+        return digest in self._owned_files
+
     def adopt_blobs(self, digests: Iterable[str]) -> None:
         """Own the present files of `digests`, which the directory's record references."""
         for digest in digests:
