@@ -426,12 +426,18 @@ components:
           maxItems: 2
           default: []
           description: The latest rounds that it has paid for in this job.
-        remaining_total_cost:
+        spent_cost:
           anyOf:
           - {type: number, minimum: 0, maximum: 10000.0}
           - {type: 'null'}
           default: null
-          description: What its policy's max_total_epsilon leaves for all jobs. None without that limit.
+          description: What it has paid in the job's account and periods.
+        spent_total_cost:
+          anyOf:
+          - {type: number, minimum: 0, maximum: 10000.0}
+          - {type: 'null'}
+          default: null
+          description: The same in all accounts. None unless its policy has a max_total_epsilon.
       required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.
@@ -1514,6 +1520,7 @@ components:
         charged_count: {type: integer}
         median_epsilon: {type: number}
         min_epsilon: {type: number}
+        is_estimate: {type: boolean, default: false}
       required: [period, charged_count, median_epsilon, min_epsilon]
     EligibleClients:
       type: object
@@ -1646,6 +1653,7 @@ components:
           type: array
           items: {$ref: '#/components/schemas/CostQuantile'}
           default: []
+        is_sampled: {type: boolean, default: false}
         absent_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         fleet_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
         present_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 0}
@@ -1684,6 +1692,11 @@ components:
           type: array
           items: {type: string}
           default: []
+        is_sampled: {type: boolean, default: false}
+        client_costs:
+          type: object
+          additionalProperties: {type: number}
+          default: {}
       required: []
     CostQuantile:
       description: The clients after the previous quantile, up to `last_rank`, have each spent at most `cost`.

@@ -31,6 +31,8 @@ export function computeMaxCost(epsilon, maxDelta = DELTA) {
   return lower;
 }
 
+const sumCosts = (jobs) => sumValues(jobs.map((job) => job.cost));
+
 /** The budget of one job with a guarantee. The file at `ledgerPath` covers all jobs; a damaged one throws. */
 export class Budget {
   #ledgerPath;
@@ -38,6 +40,7 @@ export class Budget {
   #charges;
   #descriptor;
   #remainingCost;
+  #accountJobs;
   #maxTotalCost;
   #statisticsCost;
   #valueCost;
@@ -55,10 +58,11 @@ export class Budget {
     this.#charges.cluster_id = clusterId;
     const allJobs = Object.values(this.#jobs);
     const jobs = allJobs.filter((job) => !job.cluster_id || !clusterId || job.cluster_id === clusterId);
+    this.#accountJobs = jobs.filter((job) => job.account === account);
     this.#maxTotalCost = computeMaxCost(totalEpsilon);
     this.#remainingCost = Math.min(
-      computeMaxCost(epsilon, delta) - sumValues(jobs.filter((job) => job.account === account).map((job) => job.cost)),
-      this.#computeRemainingTotalCost(),
+      computeMaxCost(epsilon, delta) - sumCosts(this.#accountJobs),
+      this.#maxTotalCost - sumCosts(allJobs),
     );
   }
 
@@ -112,12 +116,9 @@ export class Budget {
       remaining_cost: Math.max(this.#remainingCost, 0),
       remaining_rounds: this.#countRemainingRounds(),
       paid_rounds: Object.keys(this.#charges.round_costs).map(Number).slice(-REPORTED_ROUND_COUNT), // Integer keys ascend.
-      remaining_total_cost: this.#maxTotalCost < Infinity ? Math.max(this.#computeRemainingTotalCost(), 0) : undefined,
+      spent_cost: sumCosts(this.#accountJobs),
+      spent_total_cost: this.#maxTotalCost < Infinity ? sumCosts(Object.values(this.#jobs)) : undefined,
     };
-  }
-
-  #computeRemainingTotalCost() {
-    return this.#maxTotalCost - sumValues(Object.values(this.#jobs).map((job) => job.cost));
   }
 
   #countRemainingRounds() {

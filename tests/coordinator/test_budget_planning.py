@@ -47,13 +47,11 @@ class Planner:
         self.pool = SimpleNamespace(get_fleet_sample=lambda: self.sample)
         self.blobs = SimpleNamespace(load_descriptors=self._load_descriptors)
         self.key_holders = SimpleNamespace(
+            is_configured=True,
             get_policy=lambda: holders.leader.get_policy(None),
             list_jobs=lambda: holders.leader.list_jobs(None),
             get_costs=lambda *fields: holders.leader.get_costs(api.CostRequest(*fields)),
         )
-
-    def needs_operator(self, job):
-        return job.phase == "paused"
 
     async def _load_descriptors(self, jobs):
         return [(job, self._descriptors[job.job_id]) for job in jobs]
@@ -66,10 +64,10 @@ class Planner:
             report = ClientReport(f"client-{index}", check_in, token_id=f"client-{index}")
             self.sample.record_report(report, check_in.job_id, 0, get_time(), guarantee)
 
-    def report_cost(self, indexes, job, cost, remaining_total_cost=None):
+    def report_cost(self, indexes, job, cost, spent_total_cost=None):
         budget = BudgetReport(
             max(compute_max_cost(job.guarantee.epsilon) - cost, 0.0),
-            remaining_total_cost=remaining_total_cost,
+            spent_total_cost=spent_total_cost,
         )
         self.record_check_ins(indexes, CheckIn(job.job_id, 0, 0, budget=budget), job.guarantee)
 
@@ -266,8 +264,18 @@ async def test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw():
         for job_count, job_id in enumerate(("first", "second"), start=1):
             job = await planner.run_job(job_id, released_count=1, privacy_epsilon=2.0)
             cost = compute_max_cost(2.0)
-            planner.report_cost(range(2), job, cost, compute_max_cost(8.0) - job_count * cost)
+            planner.report_cost(range(2), job, cost, job_count * cost)
         assert_budget_is_filled(2 * compute_max_cost(2.0), compute_cost(await planner.plan_job("third")))
+
+
+async def test_a_raised_total_limit_adds_budget_although_the_clients_reported_none_left():
+    async with run_planner(TOTAL_POLICY) as planner:
+        first = await planner.run_job("first")
+        planner.report_cost(range(2), first, cost := compute_cost(first), cost)
+        planner.holders.policy = replace(TOTAL_POLICY, max_epsilon=16.0, max_total_epsilon=16.0)
+        await planner.holders.restart()
+        second = await planner.plan_job("second", first, privacy_epsilon=16.0)
+        assert cost + compute_cost(second) == pytest.approx(compute_max_cost(16.0), rel=1e-3)
 
 
 async def test_a_plan_fits_unseen_updates_of_a_job_that_a_restore_dropped():

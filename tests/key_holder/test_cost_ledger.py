@@ -14,6 +14,7 @@ from fedlap.key_holder.cost_ledger import CostLedger, create_batch
 from fedlap.key_holder.ledger_entries import RoundKey, sum_costs
 from fedlap.key_holder.state import KeyHolderState
 from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.key_holder_messages import CostRequest
 from fedlap.protocol.ledger_messages import hash_client_id
 from tests.key_holder.service import MemoryRecord, run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS, check_clients, spend_budgets
@@ -26,8 +27,8 @@ async def commit_root(ledger, record, root):
     return root
 
 
-async def add_round(ledger, record, number, costs, account="account"):
-    entry = RoundKey(account, "job", number).create_entry("release", f"{account}-{number}")
+async def add_round(ledger, record, number, costs, account="account", periods=()):
+    entry = RoundKey(account, "job", number, periods).create_entry("release", f"{account}-{number}")
     return await commit_root(ledger, record, await ledger.write_union(create_batch([(entry, costs)])))
 
 
@@ -62,6 +63,29 @@ async def test_release_writes_in_proportion_to_its_cohort_and_a_successor_reads_
     assert sum(map(len, record.blobs.values())) < 21 * 400 * 500
 
 
+async def test_a_small_period_in_a_large_ledger_is_exact_and_a_large_one_is_marked_as_sampled():
+    record = MemoryRecord()
+    ledger, pilot_costs = CostLedger(record), {f"client-{index}": 2.0 for index in range(8)}
+    costs = {f"client-{index}": 1.0 for index in range(4 * CHUNK_ROW_COUNT)}
+    await add_round(ledger, record, 1, pilot_costs, "pilot", ("2027-02",))
+    await add_round(ledger, record, 1, costs, periods=("2027-01",))
+    january, february = [
+        await Budgets(record, ledger).summarise_costs(KeyHolderState(), CostRequest(periods=(name,)), ())
+        for name in ("2027-01", "2027-02")
+    ]
+    assert january.is_sampled and not february.is_sampled and february.quantiles[-1] == (8, 2.0)
+
+
+async def test_costs_can_omit_accounts_and_be_listed_by_client():
+    record = MemoryRecord()
+    ledger = CostLedger(record)
+    await add_round(ledger, record, 1, {"a": 1.0, "b": 2.0}, "first")
+    await add_round(ledger, record, 1, {"a": 4.0}, "second")
+    request = CostRequest(None, frozenset("ac"), (), frozenset(["second"]), lists_clients=True)
+    costs = await Budgets(record, ledger).summarise_costs(KeyHolderState(), request, ())
+    assert costs.client_costs == {"a": 1.0, "c": 0.0} and costs.quantiles == ((1, 1.0),)
+
+
 async def test_large_ledger_is_read_only_in_part_and_a_small_account_in_it_is_exact():
     record, subject_count = MemoryRecord(), 4 * CHUNK_ROW_COUNT
     ledger = CostLedger(record)
@@ -74,11 +98,12 @@ async def test_large_ledger_is_read_only_in_part_and_a_small_account_in_it_is_ex
     assert record.read_bytes < ledger_bytes / 100
 
     budgets = Budgets(record, ledger)
-    quantiles = (await budgets.summarise_costs(KeyHolderState(), "account", ())).quantiles
+    quantiles = (await budgets.summarise_costs(KeyHolderState(), CostRequest("account"), ())).quantiles
     assert record.read_bytes < ledger_bytes / 6
     assert quantiles[-1].last_rank == pytest.approx(subject_count, rel=0.02)
     assert max(rank for rank, cost in quantiles if cost == 2) == pytest.approx(subject_count / 4, rel=0.05)
-    assert (await budgets.summarise_costs(KeyHolderState(), "small", ())).quantiles == ((1, 0.5), (2, 0.25))
+    small_costs = await budgets.summarise_costs(KeyHolderState(), CostRequest("small"), ())
+    assert small_costs.quantiles == ((1, 0.5), (2, 0.25)) and not small_costs.is_sampled
 
 
 @pytest.mark.parametrize("has_peer", [False, True])

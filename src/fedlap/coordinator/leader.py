@@ -118,11 +118,6 @@ class Leader:
                     await asyncio.sleep(_STOP_POLL_SECONDS)
                 await self._channels.wait_for_acknowledgements()
 
-    def needs_operator(self, job: JobRecord) -> bool:
-        """Return whether the job spends no budget unless someone acts."""
-        runner = self._supervisor.runners.get(job.job_id)
-        return job.phase == "paused" or (runner is not None and runner.is_model_unusable)
-
     def describe_job(self, job: JobRecord, *, has_history: bool = True) -> JobStatus:
         runner = self._supervisor.runners.get(job.job_id) if job.phase == "running" else None
         reason_code, reason = runner.scheduler.reason if runner else _describe_phase(job, self.store.state)

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from datetime import date
 from typing import NamedTuple
 
@@ -25,7 +25,7 @@ from fedlap.key_holder.state import JobKeyRecord, KeyHolderState, RoundRecord
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import RecordedCosts
+from fedlap.protocol.key_holder_messages import CostRequest, RecordedCosts
 from fedlap.protocol.ledger_messages import (
     COST_TOLERANCE,
     Coverage,
@@ -35,7 +35,7 @@ from fedlap.protocol.ledger_messages import (
     compute_entry_digest,
     hash_client_id,
 )
-from fedlap.protocol.periods import BudgetScope, Periods, delay_budget_start
+from fedlap.protocol.periods import BudgetScope, delay_budget_start
 
 # Subjects whose spending is in memory at once.
 _SUBJECTS_PER_READ = 512
@@ -192,14 +192,16 @@ class Budgets:
         return [*unreleased, (job.create_end_entry(), {})]
 
     async def summarise_costs(
-        self,
-        state: KeyHolderState,
-        account: str | None,
-        revoked_subjects: Iterable[str],
-        client_ids: Collection[str] | None = None,
-        periods: Periods = (),
+        self, state: KeyHolderState, request: CostRequest, revoked_subjects: Iterable[str]
     ) -> RecordedCosts:
-        """Return the costs in `account`, or with None in all, as they would be if all jobs ended now."""
+        """Return the requested costs as they would be if all jobs ended now."""
+        account, client_ids = request.account, request.client_ids
+        scope = BudgetScope(request.periods, self.budget_start)
+
+        def is_selected(item: LedgerEntry | RoundKey) -> bool:
+            is_counted = account in (None, item.account) and item.account not in request.excluded_accounts
+            return is_counted and scope.sum_costs([(item.periods, 1)]) > 0
+
         jobs = [job for job in state.jobs.values() if account in (None, job.account)]
         open_costs = {key: dict(costs) for key, costs in (await self._load_open_costs(jobs)).items()}
         cohorts = [
@@ -208,11 +210,10 @@ class Budgets:
             if (descriptor := await self._find_descriptor(job))
         ]
         if client_ids is None:
-            charges, sample_bits = await self._ledger.read_sample(account)
+            charges, sample_bits = await self._ledger.read_sample(is_selected)
         else:
             charges, sample_bits = await self._ledger.read_subjects(map(hash_client_id, client_ids)), 0
 
-        scope = BudgetScope(periods, self.budget_start)
         used_jobs = (job for job in self.list_jobs(state) if not job.is_unused)
         names = {name for job in used_jobs if account in (None, job.account) for name in job.periods}
 
@@ -237,11 +238,18 @@ class Budgets:
                             key, _estimate_charge(descriptor, key, spending, self.budget_start)
                         )
             revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
-            unrevoked = [item for key, item in spendings.items() if key not in revoked_hashes]
+            client_costs = {
+                subject: sum_costs({key: cost for key, cost in item.items() if is_selected(key)}, None, scope)
+                for subject, item in spendings.items()
+                if subject not in revoked_hashes
+            }
+            listed_ids = client_ids if client_ids and request.lists_clients else ()
             return RecordedCosts(
-                summarise_costs([sum_costs(item, account, scope) for item in unrevoked], 1 << sample_bits),
+                summarise_costs(client_costs.values(), 1 << sample_bits),
                 len(revoked_hashes) << sample_bits,
                 periods=tuple(sorted(names)),
+                is_sampled=sample_bits > 0,
+                client_costs={key: client_costs.get(hash_client_id(key), 0.0) for key in listed_ids},
             )
 
         return await asyncio.to_thread(summarise_sample)

@@ -107,17 +107,17 @@ class LedgerReader:
         hashes = np.fromiter(subjects, np.uint64)
         return await self._read_runs(lambda readers: [item.read_subjects(hashes) for item in readers])
 
-    async def read_sample(self, account: str | None) -> tuple[Charges, int]:
-        """Return the charges in `account` of the subjects with some leading zero bits, and that bit count.
+    async def read_sample(self, selects_entry: Callable[[LedgerEntry], bool]) -> tuple[Charges, int]:
+        """Return the selected entries' charges of the subjects with some leading zero bits, and that count.
 
-        The count bounds the sample's size, and is 0 for a small account. None stands for all accounts.
+        The count bounds the sample's size, and is 0 if those entries have few charges.
         """
-        counts = self.entry_set.charge_counts
-        row_count = counts.total() if account is None else counts[account]
+        entries = self.entry_set.entries
+        row_count = sum(item.charge_count for item in entries if selects_entry(item))
         sample_bits = count_prefix_bits(row_count)
 
         def read_parts(readers: Sequence[RunReader]) -> Iterator[Charges]:
-            is_selected = np.array([account in (None, item.account) for item in self.entry_set.entries])
+            is_selected = np.array([selects_entry(item) for item in entries])
             for reader in readers if row_count else ():
                 bit_count = max(count_prefix_bits(reader.run.row_count), sample_bits)
                 for prefix in range(2 ** (bit_count - sample_bits)):

@@ -51,8 +51,6 @@ class EntrySet:
         self.indexes: dict[str, int] = {}
         """By entry id."""
         self.digests: set[str] = set()
-        self.charge_counts: Counter[str] = Counter()
-        """By account."""
         self.jobs: dict[str, RecordedJob] = {}
         """By descriptor digest."""
         self.budget_start: date | None = None
@@ -74,7 +72,6 @@ class EntrySet:
         self._weights.append(1)
         self.indexes[entry.id] = index
         self.digests.add(entry.digest)
-        self.charge_counts[entry.account] += entry.charge_count
         self.budget_start = max(filter(None, (self.budget_start, entry.budget_start)), default=None)
         job = self.jobs.get(entry.descriptor_digest) or RecordedJob(
             descriptor_digest=entry.descriptor_digest, account=entry.account, periods=entry.periods

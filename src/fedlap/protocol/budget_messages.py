@@ -16,6 +16,8 @@ class RemainingBudget(msgspec.Struct, frozen=True):
     median_epsilon: float
     min_epsilon: float
     """The largest privacy_epsilon that the median client, and every client, can still pay for in full."""
+    is_estimate: bool = False
+    """The figures describe a sample of the clients, so a few may have less than `min_epsilon`."""
 
 
 class Budgets(msgspec.Struct, frozen=True):
@@ -43,9 +45,9 @@ class Budgets(msgspec.Struct, frozen=True):
         rows = [
             [
                 item.period or "all",
-                f"{item.charged_count:,}",
-                f"{item.median_epsilon:.2f}",
-                f"{item.min_epsilon:.2f}",
+                f"{'about ' * item.is_estimate}{item.charged_count:,}",
+                f"{'about ' * item.is_estimate}{item.median_epsilon:.2f}",
+                f"{'at most ' * item.is_estimate}{item.min_epsilon:.2f}",
             ]
             for item in self.remaining
         ]

@@ -51,6 +51,9 @@ class CostRequest(Message, frozen=True):
     """None is all clients."""
     periods: Periods = ()
     """A client's cost is then that of the one in which it has spent most."""
+    excluded_accounts: Annotated[frozenset[str], msgspec.Meta(max_length=256)] = frozenset()
+    lists_clients: bool = False
+    """With `client_ids`, the reply has client_costs."""
 
     def __post_init__(self) -> None:
         for name in self.periods:
@@ -67,6 +70,9 @@ class RecordedCosts(Message, frozen=True):
     """Clients that were enrolled after the latest release of any job. None if no release is recorded."""
     periods: tuple[str, ...] = ()
     """All that any job has named."""
+    is_sampled: bool = False
+    """`quantiles` are extrapolated from a part of the clients."""
+    client_costs: dict[str, float] = msgspec.field(default_factory=dict)
 
 
 class FleetCosts(Message, frozen=True):
@@ -74,6 +80,8 @@ class FleetCosts(Message, frozen=True):
     """Of the account that the request named."""
     total_costs: CostQuantiles = ()
     """In all jobs, with what those that have not ended reserve. Empty without a limit."""
+    is_sampled: bool = False
+    """As in RecordedCosts, for total_costs."""
     absent_count: Count = 0
     """Clients that were enrolled while the earlier jobs ran, and have not checked in."""
     fleet_count: Count = 0

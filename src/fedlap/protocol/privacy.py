@@ -159,8 +159,10 @@ class BudgetReport(Message, frozen=True):
     """The further rounds that it will pay for."""
     paid_rounds: Annotated[tuple[Count, ...], msgspec.Meta(max_length=REPORTED_ROUND_COUNT)] = ()
     """The latest rounds that it has paid for in this job."""
-    remaining_total_cost: _Cost | None = None
-    """What its policy's max_total_epsilon leaves for all jobs. None without that limit."""
+    spent_cost: _Cost | None = None
+    """What it has paid in the job's account and periods."""
+    spent_total_cost: _Cost | None = None
+    """The same in all accounts. None unless its policy has a max_total_epsilon."""
 
     @property
     def last_charged_round(self) -> int:

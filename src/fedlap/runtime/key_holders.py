@@ -188,9 +188,15 @@ class KeyHolderClient:
         return (await self._call(api.KEY_LIST_PATH, request, api.KeyList)).keys
 
     async def get_costs(
-        self, account: str | None, client_ids: Iterable[str] | None = None, periods: Periods = ()
+        self,
+        account: str | None,
+        client_ids: Iterable[str] | None = None,
+        periods: Periods = (),
+        excluded_accounts: frozenset[str] = frozenset(),
+        lists_clients: bool = False,
     ) -> api.RecordedCosts:
-        request = api.CostRequest(account, None if client_ids is None else frozenset(client_ids), periods)
+        ids = None if client_ids is None else frozenset(client_ids)
+        request = api.CostRequest(account, ids, periods, excluded_accounts, lists_clients)
         return await self._call(api.COSTS_PATH, request, api.RecordedCosts)
 
     async def list_jobs(self) -> RecordedJobs:

@@ -69,6 +69,7 @@ def _merge_client(sample: ClientSample, client: SampledClient) -> None:
 
 class FleetSample:
     def __init__(self) -> None:
+        self.has_merged_snapshot = False
         self.present = ClientSample()
         """The clients that have checked in within RETENTION_SECONDS."""
         self.measured: dict[str, ClientSample] = {}
@@ -125,6 +126,7 @@ class FleetSample:
             budget = None if is_unable else check_in.budget
             if budget and guarantee:
                 cost = compute_max_cost(guarantee.epsilon, guarantee.delta) - budget.remaining_cost
+                cost = cost if budget.spent_cost is None else budget.spent_cost
                 client = replace(client, account=guarantee.account, periods=periods, unavailable_cost=cost)
             _merge_client(self._open_job(job_id), replace(client, budget=budget, first_budget=budget))
 
@@ -197,6 +199,7 @@ class FleetSample:
         return FleetSnapshot(copy_sample(self.present), measured, failures)
 
     def merge_snapshot(self, snapshot: FleetSnapshot, now: float) -> None:
+        self.has_merged_snapshot = True
         for job_id, part in ((None, snapshot.present), *snapshot.measured.items()):
             sample = self.present if job_id is None else self.measured.setdefault(job_id, ClientSample())
             sample.raise_bit_count(part.bit_count)

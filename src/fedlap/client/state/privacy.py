@@ -50,7 +50,7 @@ class PrivacyAccount:
         self._charges: JobCharges | None = None
         """None unless the job has a budget."""
         self._remaining_cost = math.inf
-        self._max_total_cost = compute_max_cost(enrolment.total_epsilon) if enrolment else math.inf
+        self._has_total_limit = enrolment is not None and enrolment.total_epsilon < math.inf
         self._limit_name = ""
         recorded_starts = (item.budget_start for item in ledger.jobs.values())
         budget_start = delay_budget_start(enrolment.budget_start if enrolment else None, recorded_starts)
@@ -61,11 +61,7 @@ class PrivacyAccount:
             return
         charges = ledger.jobs.get(digest, JobCharges(guarantee.account, periods=job.spec.periods))
         self._charges = replace(charges, cluster_id=cluster_id)
-        account_cost = self._scope.sum_costs(
-            (item.periods, item.cost)
-            for item in (ledger.jobs | {digest: self._charges}).values()
-            if item.account == guarantee.account and len({item.cluster_id, cluster_id} - {""}) <= 1
-        )
+        account_cost = self._sum_account_cost(self._charges)
         max_total_cost = compute_max_cost(guarantee.limit_total_epsilon(enrolment.total_epsilon))
         self._remaining_cost, self._limit_name = min(
             (
@@ -118,14 +114,22 @@ class PrivacyAccount:
         self._refused_rounds.add(round_number)
 
     def create_report(self) -> BudgetReport | None:
-        if (allowance := self._get_allowance()) is None:
+        if (allowance := self._get_allowance()) is None or self._charges is None:
             return None
         # The planner takes a charged round for one that the client can deliver.
         if self._refused_rounds:
             return BudgetReport(0.0)
-        total_cost = max(self._max_total_cost - self._sum_total_cost(), 0.0)
         return replace(
-            allowance.create_report(), remaining_total_cost=total_cost if total_cost < math.inf else None
+            allowance.create_report(),
+            spent_cost=self._sum_account_cost(self._charges),
+            spent_total_cost=self._sum_total_cost() if self._has_total_limit else None,
+        )
+
+    def _sum_account_cost(self, charges: JobCharges) -> float:
+        return self._scope.sum_costs(
+            (item.periods, item.cost)
+            for item in (self.ledger.jobs | {self._descriptor_digest: charges}).values()
+            if item.account == charges.account and len({item.cluster_id, charges.cluster_id} - {""}) <= 1
         )
 
     def _sum_total_cost(self) -> float:

@@ -1,5 +1,6 @@
 """Computes what is left of the clients' total privacy budgets."""
 
+import asyncio
 import math
 from collections.abc import Callable
 
@@ -7,7 +8,8 @@ import numpy as np
 
 from fedlap.aggregation.privacy.accounting import compute_epsilon, compute_max_cost
 from fedlap.aggregation.privacy.cost_quantiles import get_costs
-from fedlap.coordinator.api.planning_inputs import fetch_policy
+from fedlap.coordinator.api.cost_forecast import CostForecast
+from fedlap.coordinator.api.statement_evidence import add_statement_evidence
 from fedlap.coordinator.leader import Leader
 from fedlap.protocol.budget_messages import Budgets, RemainingBudget
 from fedlap.protocol.errors import InvalidInputError
@@ -19,7 +21,8 @@ _DEFAULT_PERIOD_COUNT = 24
 
 async def fetch_budgets(leader: Leader, periods: Periods = ()) -> Budgets:
     """Describe `periods`, or by default the latest ones that jobs have named, and the undated chats."""
-    reply = await fetch_policy(leader, None, None)
+    forecast = await CostForecast.fetch_snapshot(leader)
+    reply = await forecast.predict_costs(None, None, (), usages := forecast.list_usages())
     policy = reply.policy
     if periods and policy.budget_period is None:
         raise InvalidInputError("the key holders' policy has no --budget-period")
@@ -27,11 +30,12 @@ async def fetch_budgets(leader: Leader, periods: Periods = ()) -> Budgets:
         return Budgets(None, None, reply.enrolled_count)
     if policy.budget_period is None:
         return Budgets(policy.total_epsilon, None, reply.enrolled_count, (_summarise_budget(None, reply),))
-    remaining = [
-        _summarise_budget(name, await fetch_policy(leader, None, None, periods=(name,)))
-        for name in periods or sorted({*reply.costs.periods, UNDATED})[-_DEFAULT_PERIOD_COUNT:]
-    ]
-    cost = reply.costs.max_cumulative_cost
+    names = periods or sorted({*reply.costs.periods, UNDATED})[-_DEFAULT_PERIOD_COUNT:]
+    evidence, replies = await asyncio.gather(
+        add_statement_evidence(leader, policy, reply.costs, None, ()),
+        asyncio.gather(*(forecast.predict_costs(None, None, (name,), usages) for name in names)),
+    )
+    remaining, cost = map(_summarise_budget, names, replies), evidence.max_cumulative_cost
     epsilon = None if cost is None else _round_epsilon(cost, math.ceil)
     return Budgets(policy.total_epsilon, policy.budget_period, reply.enrolled_count, (*remaining,), epsilon)
 
@@ -39,9 +43,12 @@ async def fetch_budgets(leader: Leader, periods: Periods = ()) -> Budgets:
 def _summarise_budget(period: str | None, reply: PolicyReply) -> RemainingBudget:
     quantiles, max_cost = reply.costs.total_costs, compute_max_cost(reply.policy.total_epsilon)
     charged_count = max((item.last_rank for item in quantiles if item.cost > 0), default=0)
-    costs = get_costs(quantiles, np.array([max(reply.enrolled_count, charged_count) // 2 + 1, 1])).tolist()
+    # A job reserves for its stated fleet_size, and a client's costs outlast its enrolment.
+    client_count = reply.enrolled_count or charged_count
+    costs = get_costs(quantiles, np.array([client_count // 2 + 1, 1])).tolist()
+    median_epsilon, min_epsilon = (_round_epsilon(max_cost - cost, math.floor) for cost in costs)
     return RemainingBudget(
-        period, charged_count, *(_round_epsilon(max_cost - cost, math.floor) for cost in costs)
+        period, min(charged_count, client_count), median_epsilon, min_epsilon, reply.costs.is_sampled
     )
 
 

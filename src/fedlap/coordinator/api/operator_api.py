@@ -13,7 +13,12 @@ from msgspec.structs import replace
 from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.disk_space import DiskSpace
-from fedlap.coordinator.api.planning_inputs import explain_lost_budget, fetch_eligible_clients, fetch_policy
+from fedlap.coordinator.api.planning_inputs import (
+    explain_lost_budget,
+    fetch_eligible_clients,
+    fetch_policy,
+    require_fleet_sample,
+)
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.api.submission import Retention, Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
@@ -134,6 +139,7 @@ class OperatorApi:
 
     async def _count_eligible_clients(self, request: web.Request) -> web.Response:
         query = await read_message(request, api.EligibilityQuery, _MAX_QUERY_SIZE_BYTES)
+        require_fleet_sample(self._require_leader())
         return create_response(
             await fetch_eligible_clients(self._require_leader(), query.eligibility, query.by)
         )
@@ -158,7 +164,7 @@ class OperatorApi:
         job_id, action = request.match_info["job_id"], request.match_info["action"]
         leader = await self._confirm_leader()
         actor = _get_actor(request)
-        refusal = await explain_lost_budget(leader, job_id) if action == "resume" else None
+        refusal: str | None = None
 
         def apply_action(state: ServiceState) -> ServiceState:
             job = _get_controlled_job(state, job_id, actor)
@@ -166,7 +172,16 @@ class OperatorApi:
                 raise ConflictError(refusal)
             return state.replace_job(control_job(job, action, controller=actor.subject))
 
-        await apply_command(leader.store, apply_action, actor, request.query, request.path)
+        async def commit_action() -> None:
+            nonlocal refusal
+            async with leader.submission_lock if action == "resume" else contextlib.nullcontext():
+                refusal = await explain_lost_budget(leader, job_id) if action == "resume" else None
+                await apply_command(leader.store, apply_action, actor, request.query, request.path)
+
+        # A caller that disconnects must not release the lock before the commit.
+        task = asyncio.create_task(commit_action())
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        await asyncio.shield(task)
         return create_response(leader.describe_job(leader.store.state.get_job(job_id)))
 
     async def _stage_blob(self, request: web.Request) -> web.Response:

@@ -1,29 +1,42 @@
 """The policy, the clients and their budgets, from which a submission, a validation or a resumption plans."""
 
 import asyncio
-import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients
-from fedlap.aggregation.privacy.available_budget import (
-    JobUsage,
-    can_finish_job,
-    count_absent_clients,
-    predict_costs,
-    summarise_reports,
-)
-from fedlap.aggregation.privacy.cost_quantiles import combine_costs, merge_groups, scale_ranks
+from fedlap.aggregation.privacy.available_budget import JobUsage, can_finish_job
+from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.coordinator.api.cost_forecast import CostForecast
 from fedlap.coordinator.api.origin_coverage import find_ledger_entries
 from fedlap.coordinator.api.statement_evidence import add_statement_evidence
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.state.admission import count_unopened_rounds, list_competing_ids, list_predecessor_ids
 from fedlap.protocol.eligibility import Condition
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.fleet_messages import EligibleClients
-from fedlap.protocol.key_holder_messages import CostQuantiles, FleetCosts, PolicyReply, RecordedCosts
-from fedlap.protocol.periods import BudgetScope, Periods
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import PolicyReply
+from fedlap.protocol.periods import Periods
+
+
+class Admission(NamedTuple):
+    job: JobDescriptor
+    origin_entry_digests: tuple[str, ...]
+    """The ledger's entries on which its privacy statement relies."""
+    awaited_job_ids: tuple[str, ...]
+
+
+def require_fleet_sample(leader: Leader) -> None:
+    """An empty sample means an empty fleet only once an aggregator has sent its own."""
+    if leader.store.state.aggregator_urls and not leader.pool.get_fleet_sample().has_merged_snapshot:
+        raise UnavailableError(
+            "no aggregator has told the leader which clients have checked in: start one, or state the "
+            "eligible clients as fleet_size"
+        )
 
 
 async def fetch_eligible_clients(
@@ -35,125 +48,112 @@ async def fetch_eligible_clients(
     return count_eligible_clients(sample, eligibility, enrolled_count, by)
 
 
-def _group_clients(client_ids: Iterable[str], eligible_ids: Sequence[set[str]]) -> list[set[str]]:
-    """Return the groups of `client_ids` that are in the same sets of `eligible_ids`."""
-    groups: dict[tuple[bool, ...], set[str]] = {}
-    for client_id in client_ids:
-        groups.setdefault(tuple(client_id in ids for ids in eligible_ids), set()).add(client_id)
-    return list(groups.values())
-
-
 async def fetch_policy(
     leader: Leader,
     account: str | None,
     origin_id: str | None,
     eligibility: Mapping[str, Condition] | None = None,
     periods: Periods = (),
-    resumed_id: str | None = None,
 ) -> PolicyReply:
-    """Return the key holders' reply with the costs and the clients that limit a new job in `account`.
-
-    With `eligibility` it describes only the eligible clients, at the lower end of their count's interval.
-    The jobs that await `resumed_id` reserve nothing, because they spend after it.
-    Reservations fall on the clients that have paid most within each group of clients that are eligible for
-    the same jobs. Each group costs one request to the key holders.
-    """
-    key_holders = leader.key_holders
-    reply, recorded = await key_holders.get_policy(), RecordedCosts()
-    costs = FleetCosts(fleet_count=reply.enrolled_count)
-    # The state is read before the costs, so a round that commits in between counts twice, and not never.
-    state, sample = leader.store.state, leader.pool.get_fleet_sample()
-    reserving_jobs = await leader.blobs.load_descriptors(
-        job
-        for job in state.jobs
-        if not job.has_ended
-        and BudgetScope(periods, reply.policy.budget_start).sum_costs([(job.spec.periods, 1)])
-        and resumed_id not in job.awaited_job_ids
-        and (job.job_id == origin_id or not leader.needs_operator(job))
+    """Return the key holders' reply with the costs and the clients that limit a new job in `account`."""
+    forecast = await CostForecast.fetch_snapshot(leader)
+    return await _predict_policy(
+        leader, forecast, account, origin_id, eligibility, periods, filter(None, [origin_id])
     )
-    sample.discard_expired_clients(get_time())
-    client_ids, scale = None, 1.0
-    if eligibility and sample.present.values:
-        client_ids = sample.list_eligible_ids(eligibility)
-        clients = count_eligible_clients(sample, eligibility, reply.enrolled_count)
-        reply, scale = (
-            replace(reply, enrolled_count=clients.min_count),
-            clients.min_count / max(clients.count, 1),
-        )
 
-    eligible_ids = [sample.list_eligible_ids(job.spec.eligibility) for job, _ in reserving_jobs]
-    groups = _group_clients(sample.present.values if client_ids is None else client_ids, eligible_ids)
 
-    async def predict_group_costs(
-        account: str | None, group_ids: set[str] | None, quantiles: CostQuantiles
-    ) -> CostQuantiles:
-        """`quantiles` are the recorded costs of the sampled `group_ids`, or with None of all clients."""
-        total_epsilon = reply.policy.total_epsilon
-        usages = [
-            JobUsage(item, job.latest_version, len(ids & group_ids) / len(ids) if ids and group_ids else 1.0)
-            for (job, item), ids in zip(reserving_jobs, eligible_ids, strict=True)
-        ]
-        reported = summarise_reports(sample, account, total_epsilon, group_ids, periods)
-        paid = [quantiles, *(scale_ranks(item, scale) for item in reported)]
-        return await asyncio.to_thread(predict_costs, paid, usages, account, total_epsilon)
-
-    async def fetch_recorded_costs(account: str | None, group_ids: set[str] | None) -> RecordedCosts:
-        costs = await key_holders.get_costs(account, group_ids, periods)
-        weight = 1 if group_ids is None else scale * sample.present.weight
-        return replace(costs, quantiles=scale_ranks(costs.quantiles, weight))
-
-    async def predict_account_costs(account: str | None) -> RecordedCosts:
-        nonlocal recorded
-        recorded = await fetch_recorded_costs(account, client_ids)
-        if len(groups) < 2:
-            return replace(
-                recorded, quantiles=await predict_group_costs(account, client_ids, recorded.quantiles)
-            )
-        parts = [
-            await predict_group_costs(account, ids, (await fetch_recorded_costs(account, ids)).quantiles)
-            for ids in groups
-        ]
-        # The sample can miss the clients that have paid most.
-        return replace(
-            recorded, quantiles=combine_costs(np.maximum, [recorded.quantiles, merge_groups(parts)])
-        )
-
-    if account is not None:
-        costs = replace(costs, account_costs=await predict_account_costs(account))
-    if reply.policy.total_epsilon < math.inf:
-        costs = replace(costs, total_costs=(await predict_account_costs(None)).quantiles)
-        costs = replace(costs, periods=recorded.periods)
-    costs = await add_statement_evidence(leader, reply.policy, costs, account, periods)
+async def _predict_policy(
+    leader: Leader,
+    forecast: CostForecast,
+    account: str | None,
+    origin_id: str | None,
+    eligibility: Mapping[str, Condition] | None,
+    periods: Periods,
+    awaited_ids: Iterable[str],
+) -> PolicyReply:
+    reply = await forecast.predict_costs(account, eligibility, periods, forecast.list_usages(awaited_ids))
+    costs = await add_statement_evidence(leader, reply.policy, reply.costs, account, periods)
     if origin_id is not None:
-        digests = await find_ledger_entries(origin_id, state, leader.blobs, key_holders)
+        digests = await find_ledger_entries(origin_id, forecast.state, leader.blobs, leader.key_holders)
         costs = replace(costs, origin_entry_digests=digests)
-    present_count = sample.count_able_clients(eligibility)
-    absent_count = count_absent_clients(recorded, reply.enrolled_count, present_count)
-    return replace(reply, costs=replace(costs, absent_count=absent_count, present_count=present_count))
+    return replace(reply, costs=costs)
+
+
+async def plan_admission(
+    leader: Leader, job: JobDescriptor, origin: JobDescriptor | None, account: str, after_job_id: str | None
+) -> Admission:
+    """Plan a new job with what the others leave, and return the jobs that must end before it starts.
+
+    Those are its origin, `after_job_id`, and the jobs whose reservation it could spend. The result holds
+    while the caller has the leader's submission_lock.
+    """
+    state, origin_id = leader.store.state, origin.job_id if origin else None
+    if after_job_id is not None and after_job_id not in state.ended_job_ids:
+        state.get_job(after_job_id)
+    named_jobs = state.list_unended_jobs(dict.fromkeys(filter(None, (origin_id, after_job_id))))
+    awaited_ids = [item.job_id for item in named_jobs]
+    if not leader.key_holders.is_configured:
+        return Admission(await asyncio.to_thread(plan_job, job, None, origin), (), tuple(awaited_ids))
+    forecast = await CostForecast.fetch_snapshot(leader)
+    while True:
+        usages = forecast.list_usages(awaited_ids)
+        reply = await _predict_policy(
+            leader, forecast, account, origin_id, job.spec.eligibility, job.spec.periods, awaited_ids
+        )
+        planned = await asyncio.to_thread(plan_job, job, reply, origin)
+        if planned.guarantee is not None:
+            guarantee = replace(planned.guarantee, account=account)
+            planned = replace(planned, masking=replace(planned.get_masking(), guarantee=guarantee))
+            # A job with a lower epsilon in the same account could pay for no round after this job's.
+            awaited_ids += (
+                job_id
+                for job_id, other in forecast.descriptors.items()
+                if other.get_guarantee().account == account
+                and other.get_guarantee().epsilon < guarantee.epsilon
+                and forecast.has_common_budget(other, planned)
+            )
+            predecessor_ids = list_predecessor_ids(forecast.state, awaited_ids)
+            awaited_ids += await forecast.list_starved_ids(JobUsage(planned, 0), predecessor_ids)
+        # A paused job reserves once the new job awaits it.
+        if len(forecast.list_usages(awaited_ids)) == len(usages):
+            return Admission(
+                planned, reply.costs.origin_entry_digests or (), tuple(dict.fromkeys(awaited_ids))
+            )
 
 
 async def explain_lost_budget(leader: Leader, job_id: str) -> str | None:
-    """Return why a paused job must not resume: later jobs were planned with the budget that it needs."""
+    """Return why a paused job must not resume: it shares a budget with jobs that were admitted without it.
+
+    The result holds while the caller has the leader's submission_lock.
+    """
     state = leader.store.state
-    if (job := state.find_job(job_id)) is None or job.phase != "paused":
+    if (record := state.find_job(job_id)) is None or record.phase != "paused":
         return None
-    active_time = job.active_unix_seconds or job.submitted_unix_seconds
-    later_ids = [
-        item.job_id
-        for item in state.jobs
-        if item.submitted_unix_seconds > active_time and job_id not in (item.job_id, *item.awaited_job_ids)
+    competing_ids = list_competing_ids(state, job_id)
+    jobs = [item for item in state.jobs if item.job_id in (job_id, *competing_ids)] if competing_ids else []
+    descriptors = {item.job_id: job for item, job in await leader.blobs.load_descriptors(jobs)}
+    competing_ids = [key for key in competing_ids if key not in descriptors or descriptors[key].guarantee]
+    if not competing_ids or (job := descriptors.get(job_id)) is None or job.guarantee is None:
+        return None
+    forecast = await CostForecast.fetch_snapshot(leader)
+    competing_ids = [
+        key
+        for key in competing_ids
+        if key not in descriptors or forecast.has_common_budget(job, descriptors[key])
     ]
-    for _, descriptor in await leader.blobs.load_descriptors([job] if later_ids else []):
-        if (guarantee := descriptor.guarantee) is None:
-            return None
-        # The ledger already has the open rounds.
-        reply = await fetch_policy(
-            leader, guarantee.account, None, job.spec.eligibility, job.spec.periods, job_id
+    if not competing_ids:
+        return None
+    reply = await forecast.predict_for_job(job, forecast.list_usages(job_id=job_id))
+    if not can_finish_job(job, count_unopened_rounds(record), reply):
+        unended_ids = [item.job_id for item in state.list_unended_jobs(competing_ids)]
+        return (
+            f"cannot resume job {job_id}: later jobs, such as {(unended_ids or competing_ids)[-1]}, have "
+            "spent or reserved the privacy budget that it needs; cancel those, or cancel it and submit a "
+            f"shorter job --from {job_id}"
         )
-        if not can_finish_job(descriptor, job.spec.rounds - job.latest_version - len(job.cohorts), reply):
-            return (
-                f"cannot resume job {job_id}: later jobs, such as {later_ids[-1]}, have spent or reserved "
-                "the privacy budget that it needs; cancel those, or cancel it and submit a shorter job "
-                f"--from {job_id}"
-            )
+    if starved_ids := await forecast.list_starved_ids(JobUsage(job, record.latest_version)):
+        return (
+            f"cannot resume job {job_id}: it could spend the privacy budget that job {starved_ids[0]} has "
+            "reserved; resume it once that job is paused or has ended"
+        )
     return None

@@ -10,11 +10,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.eligible_clients import require_eligible_clients
-from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
-from fedlap.coordinator.api.planning_inputs import fetch_eligible_clients, fetch_policy
+from fedlap.coordinator.api.planning_inputs import (
+    Admission,
+    fetch_eligible_clients,
+    plan_admission,
+    require_fleet_sample,
+)
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
@@ -34,7 +38,6 @@ from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, list_blob_sizes
-from fedlap.protocol.privacy import FormalGuarantee
 
 
 @dataclass(frozen=True)
@@ -107,13 +110,14 @@ class Submission:
         model = create_continued_model(*sources[-1]) if sources else message.model
         assert model is not None
         _check_layout(model)
-        await self._list_awaited_ids(None)
         if eligibility := message.spec.eligibility:
+            if message.spec.fleet_size is None:
+                require_fleet_sample(self._leader)
             require_eligible_clients(message.spec, await fetch_eligible_clients(self._leader, eligibility))
         descriptor = create_descriptor(message.job_id, message.spec, model.layout, origin_name)
         if message.spec.kind == "evaluation":
             descriptor = replace(descriptor, comparison=create_comparison(*sources[0], *sources[1]))
-        planned, _ = await self._plan_job(descriptor)
+        planned = (await self._plan_job(descriptor)).job
         job = _CheckedJob(descriptor, planned, model, sources)
         await self._space.require_cluster_space(self._store.state, planned, job.list_blob_sizes())
         return job
@@ -194,45 +198,13 @@ class Submission:
             )
         return True
 
-    async def _plan_job(self, descriptor: JobDescriptor) -> tuple[JobDescriptor, tuple[str, ...]]:
-        """Return the planned job, and the ledger's entries on which its privacy statement relies."""
-        origin, policy = await self._load_origin(), None
+    async def _plan_job(self, descriptor: JobDescriptor) -> Admission:
+        origin = await self._load_origin()
         # The key holders keep the account of a job that a restore has dropped, and its repetition shares it.
         key = self._message.idempotency_key
         account = descriptor.job_id if key is None else _derive_account(self._store, key)
         account = origin.guarantee.account if origin and origin.guarantee else account
-        if self._leader.key_holders.is_configured:
-            policy = await fetch_policy(
-                self._leader,
-                account,
-                origin.job_id if origin else None,
-                descriptor.spec.eligibility,
-                descriptor.spec.periods,
-            )
-        entry_digests = policy.costs.origin_entry_digests if policy else None
-        job = await asyncio.to_thread(plan_job, descriptor, policy, origin)
-        if job.guarantee is not None:
-            guarantee = replace(job.guarantee, account=account)
-            job = replace(job, masking=replace(job.get_masking(), guarantee=guarantee))
-        return job, entry_digests or ()
-
-    async def _list_awaited_ids(self, guarantee: FormalGuarantee | None) -> tuple[str, ...]:
-        """Return the unended jobs among the origin, after_job_id, and those whose budget the job would spend.
-
-        A job with a lower epsilon in the same account could pay for no round after this job's.
-        """
-        message, state = self._message, self._store.state
-        job_ids = [message.origin.job_id] if message.origin else []
-        if message.after_job_id is not None and message.after_job_id not in state.ended_job_ids:
-            job_ids.append(state.get_job(message.after_job_id).job_id)
-        if guarantee is not None:
-            for _, other in await self._blobs.load_descriptors(
-                job for job in state.jobs if not job.has_ended
-            ):
-                limit = other.guarantee
-                if limit and limit.account == guarantee.account and limit.epsilon < guarantee.epsilon:
-                    job_ids.append(other.job_id)
-        return tuple(job.job_id for job in state.list_unended_jobs(dict.fromkeys(job_ids)))
+        return await plan_admission(self._leader, descriptor, origin, account, self._message.after_job_id)
 
     async def _load_origin(self) -> JobDescriptor | None:
         if (origin := self._message.origin) is None:
@@ -272,8 +244,8 @@ class Submission:
         async with self._leader.submission_lock:
             if await self._is_repeated():
                 return
-            descriptor, entry_digests = await self._plan_job(replace(descriptor, nonce=secrets.token_hex(8)))
-            awaited_ids = await self._list_awaited_ids(descriptor.guarantee)
+            descriptor = replace(descriptor, nonce=secrets.token_hex(8))
+            descriptor, entry_digests, awaited_ids = await self._plan_job(descriptor)
             if descriptor.masking is not None:
                 key_holders = self._leader.key_holders
                 descriptor = await register_job(descriptor, key_holders, store.lineage_id, entry_digests)

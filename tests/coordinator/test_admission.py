@@ -1,0 +1,209 @@
+"""No privacy budget is promised twice, and `budget show` states what the jobs will leave."""
+
+import asyncio
+import contextlib
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap.aggregation.privacy.accounting import compute_epsilon
+from fedlap.coordinator.api import planning_inputs
+from fedlap.coordinator.api.budgets import fetch_budgets
+from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.protocol.job import JobSpec
+from tests.coordinator.admission_model import MAX_TOTAL_COST, run_model
+from tests.coordinator.fleet import run_servers
+from tests.coordinator.test_budget_planning import TOTAL_POLICY
+from tests.support.trainer import submit_tiny_job
+
+MONTHLY_POLICY = replace(TOTAL_POLICY, budget_period="month")
+GERMAN = {"eligibility": {"locale": "de"}}
+
+
+def compute_remainders(model, periods=()):
+    """Return the epsilon that each client has left, in ascending order."""
+    return sorted(
+        compute_epsilon(MAX_TOTAL_COST - model.sum_costs(key, None, periods)) for key in model.locales
+    )
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_only_one_of_two_paused_jobs_resumes_on_one_budget(order):
+    async with run_model(["de"] * 4) as model:
+        for _ in range(2):
+            await model.control_job(await model.submit_job(min_updates=4), "pause")
+        first_id, second_id = list(model.descriptors)[::order]
+        await model.control_job(first_id, "resume")
+        with pytest.raises(ConflictError, match=first_id):
+            await model.control_job(second_id, "resume")
+        model.finish_jobs()
+
+
+async def test_a_resumption_without_a_competing_job_needs_no_key_holder():
+    async with run_model(["de"] * 4) as model:
+        job_ids = [await model.submit_job(privacy_epsilon=2.0) for _ in range(2)]
+        await model.control_job(job_ids[0], "pause")
+        await model.submit_job(after_id=job_ids[0], privacy_epsilon=2.0)
+        model.key_holders = None
+        await model.control_job(job_ids[0], "resume")
+
+
+@pytest.mark.parametrize("is_indirect", [False, True])
+async def test_a_paused_job_reserves_against_the_jobs_that_await_it(is_indirect):
+    async with run_model(["de"] * 4) as model:
+        await model.control_job(job_id := await model.submit_job(privacy_epsilon=5.0, min_updates=4), "pause")
+        after_id = await model.submit_job(after_id=job_id, privacy_epsilon=1.0) if is_indirect else job_id
+        await model.submit_job(after_id=after_id, min_updates=4)
+        await model.control_job(job_id, "resume")
+        model.finish_jobs()
+        assert {job.phase for job in model.store.state.jobs} == {"finished"}
+
+
+@pytest.mark.parametrize(("locale", "is_queued"), [(["de", "en"], True), ("en", False)])
+async def test_a_job_awaits_one_whose_clients_budgets_it_could_spend(locale, is_queued):
+    async with run_model(["de"] * 4 + ["en"] * 12) as model:
+        await model.submit_job(rounds=20, privacy_epsilon=7.0, **GERMAN)
+        job_id = await model.submit_job(rounds=40, clients_per_round=6, eligibility={"locale": locale})
+        assert (model.get_job(job_id).phase == "queued") == is_queued
+        model.finish_jobs()
+
+
+@pytest.mark.parametrize("client_count", [4, 6, 16, 100])
+@pytest.mark.parametrize("epsilons", [(4.0, 4.0), (7.0, 1.0), (1.0, 7.0), (2.0, 8.0)])
+async def test_jobs_that_share_a_budget_by_their_plans_run_together(client_count, epsilons):
+    async with run_model(["de"] * client_count) as model:
+        job_ids = [await model.submit_job(rounds=30, privacy_epsilon=epsilon) for epsilon in epsilons]
+        assert model.store.state.list_running_ids() == job_ids
+        model.finish_jobs()
+
+
+async def test_a_resumption_is_refused_if_a_running_job_could_then_not_finish():
+    async with run_model(["de"] * 4 + ["en"] * 12) as model:
+        await model.control_job(job_id := await model.submit_job(rounds=40, clients_per_round=6), "pause")
+        german_id = await model.submit_job(rounds=20, **GERMAN)
+        with pytest.raises(ConflictError, match=german_id):
+            await model.control_job(job_id, "resume")
+        model.finish_jobs()
+        await model.control_job(job_id, "resume")
+        model.finish_jobs()
+
+
+async def test_a_resumption_waits_for_a_submission_that_is_being_planned(tmp_path, monkeypatch):
+    spec, plan_job = JobSpec(rounds=8, clients_per_round=2, min_updates=2), planning_inputs.plan_admission
+    resumptions = []
+
+    async def resume_after_last_plan(leader, *arguments):
+        result = await plan_job(leader, *arguments)
+        if leader.submission_lock.locked():
+            resumptions.append(asyncio.create_task(operator.control_job("first", "resume")))
+            # Without the lock the resumption completes here. With it, the outcome ignores the timeout.
+            await asyncio.wait(resumptions, timeout=2)
+        return result
+
+    async with run_servers(tmp_path, policy=TOTAL_POLICY) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await operator.control_job("first", "pause")
+        monkeypatch.setattr("fedlap.coordinator.api.submission.plan_admission", resume_after_last_plan)
+        await submit_tiny_job(operator, tmp_path / "model", spec, "second")
+        with pytest.raises(ConflictError, match="such as second"):
+            await resumptions[0]
+
+
+@pytest.mark.parametrize("has_earlier_job", [False, True])
+async def test_a_running_job_reserves_no_more_than_its_budget(has_earlier_job):
+    async with run_model(["de"] * 16) as model:
+        if has_earlier_job:
+            await model.submit_job(privacy_epsilon=3.0)
+            model.finish_jobs()
+        job_id = await model.submit_job(rounds=60, privacy_epsilon=5.0)
+        (initial,) = (await fetch_budgets(model)).remaining
+        while model.get_job(job_id).phase == "running":
+            (budget,) = (await fetch_budgets(model)).remaining
+            assert budget.min_epsilon >= initial.min_epsilon - 0.01
+            assert model.run_round(job_id)
+        assert compute_remainders(model)[0] >= initial.min_epsilon
+
+
+async def test_spare_members_that_do_not_exist_are_not_charged():
+    async with run_model(["de"] * 3 + ["en"] * 2) as model:
+        await model.submit_job(clients_per_round=3, **GERMAN)
+        await model.submit_job(clients_per_round=2, privacy_epsilon=4.0, eligibility={"locale": "en"})
+        (budget,) = (await fetch_budgets(model)).remaining
+        assert budget.charged_count == 5 and budget.median_epsilon < 0.1
+
+
+async def test_the_costs_of_all_periods_are_requested_together():
+    periods = tuple(f"{year}-{month:02}" for year in (2027, 2028) for month in range(1, 13))
+    async with run_model(["de"] * 4, MONTHLY_POLICY) as model:
+        barrier, get_costs = asyncio.Barrier(len(periods)), model.key_holders.get_costs
+
+        async def get_costs_together(account, client_ids, names):
+            if names:
+                await asyncio.wait_for(barrier.wait(), 60)
+            return await get_costs(account, client_ids, names)
+
+        model.key_holders.get_costs = get_costs_together
+        assert tuple(item.period for item in (await fetch_budgets(model, periods)).remaining) == periods
+
+
+async def apply_random_command(model, generator, months):
+    jobs = model.store.state.jobs
+    unended_ids = [job.job_id for job in jobs if not job.has_ended]
+    command = generator.choices(["submit", "pause", "resume", "cancel", "train"], [4, 2, 3, 1, 4])[0]
+    if command == "submit":
+        named_ids = [
+            generator.choice([None, None, job.job_id])
+            for job in generator.choices(jobs or (), k=2 * bool(jobs))
+        ]
+        client_count = generator.choice([2, 4])
+        await model.submit_job(
+            *named_ids,
+            rounds=generator.choice([8, 16, 30]),
+            clients_per_round=client_count,
+            min_updates=generator.choice([None, client_count]),
+            privacy_epsilon=generator.choice([2.0, 4.0, 6.0, 8.0]),
+            eligibility=generator.choice([{}, {}, {"locale": "de"}, {"locale": "en"}]),
+            periods=generator.choice(months),
+        )
+    elif command == "train":
+        for job_id in generator.choices(
+            running_ids := model.store.state.list_running_ids(), k=6 * bool(running_ids)
+        ):
+            assert model.get_job(job_id).has_ended or model.run_round(job_id), f"{job_id} lacks budget"
+    elif unended_ids:
+        paused_ids = [job.job_id for job in jobs if job.phase == "paused"]
+        await model.control_job(generator.choice(paused_ids * (command == "resume") or unended_ids), command)
+
+
+UNEVEN_COSTS = pytest.mark.xfail(strict=True, reason="a reservation estimates which clients a job charges")
+
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param(seed, marks=[UNEVEN_COSTS] * (seed == 7)) for seed in range(40)]
+)
+async def test_every_admitted_job_finishes_under_random_commands(seed):
+    generator, months = random.Random(seed), [("2027-01",), ("2027-02",)] if seed % 2 else [()]
+    locales = ["de"] * generator.choice([4, 6, 12]) + ["en"] * generator.choice([4, 12, 30])
+    async with run_model(
+        locales, MONTHLY_POLICY if seed % 2 else TOTAL_POLICY, retained_job_count=1
+    ) as model:
+        for _ in range(40):
+            with contextlib.suppress(ConflictError, InvalidInputError):
+                await apply_random_command(model, generator, months)
+            for job in model.store.state.jobs:
+                assert job.has_ended or all(map(model.store.state.find_job, job.list_named_ids()))
+        # A queued job counts in the forecast, so those that await a paused job must go.
+        while paused_ids := [job.job_id for job in model.store.state.jobs if job.phase == "paused"]:
+            await model.control_job(paused_ids[0], "cancel")
+        forecasts = [(await fetch_budgets(model, periods)).remaining[0] for periods in months]
+        model.finish_jobs()
+        assert len(model.descriptors) >= 2 and all(job.has_ended for job in model.store.state.jobs)
+        for periods, forecast in zip(months, forecasts, strict=True):
+            remainders, (budget,) = (
+                compute_remainders(model, periods),
+                (await fetch_budgets(model, periods)).remaining,
+            )
+            assert forecast.charged_count <= len(locales) and forecast.min_epsilon <= remainders[0] + 0.01
+            assert budget.min_epsilon == pytest.approx(remainders[0], abs=0.011)
+            assert budget.median_epsilon == pytest.approx(remainders[len(locales) // 2], abs=0.011)
