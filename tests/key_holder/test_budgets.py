@@ -152,7 +152,6 @@ async def test_recorded_costs_omit_other_accounts_and_revoked_clients():
         assert (costs.quantiles[-1].last_rank, costs.revoked_count) == (2, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="only subject entries are omitted")
 async def test_recorded_costs_omit_revoked_devices():
     entries = (
         "device:client-0",

@@ -192,7 +192,7 @@ class Budgets:
         return [*unreleased, (job.create_end_entry(), {})]
 
     async def summarise_costs(
-        self, state: KeyHolderState, request: CostRequest, revoked_subjects: Iterable[str]
+        self, state: KeyHolderState, request: CostRequest, revoked_client_hashes: Iterable[int]
     ) -> RecordedCosts:
         """Return the requested costs as they would be if all jobs ended now."""
         account, client_ids = request.account, request.client_ids
@@ -237,7 +237,7 @@ class Budgets:
                         spending.setdefault(
                             key, _estimate_charge(descriptor, key, spending, self.budget_start)
                         )
-            revoked_hashes = {key for key in map(hash_client_id, revoked_subjects) if key in spendings}
+            revoked_hashes = {key for key in revoked_client_hashes if key in spendings}
             client_costs = {
                 subject: sum_costs({key: cost for key, cost in item.items() if is_selected(key)}, None, scope)
                 for subject, item in spendings.items()

@@ -162,8 +162,8 @@ class KeyHolderLeader:
 
     async def get_costs(self, request: api.CostRequest) -> api.RecordedCosts:
         await self.store.confirm_state()
-        revoked_subjects = self._revocations.iterate_subjects()
-        costs = await self.store.budgets.summarise_costs(self.store.state, request, revoked_subjects)
+        revoked_hashes = self._revocations.iterate_client_hashes()
+        costs = await self.store.budgets.summarise_costs(self.store.state, request, revoked_hashes)
         if (earlier_count := self.store.state.released_enrolled_count) is None:
             return costs
         count = self._get_enrolments().count + self.store.state.issuer_counts.device_count

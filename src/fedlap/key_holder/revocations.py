@@ -11,6 +11,7 @@ from fedlap.replication.leadership import Leadership
 from fedlap.runtime.revocations.owner import RevocationOwner
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.security.generations import DEVICE_PREFIX, parse_client_hash
 
 # A coordinator copies the list every 2 s, and callers wait 10 s for a reply.
 _COPY_TIMEOUT_SECONDS = 5.0
@@ -33,9 +34,9 @@ class Revocations:
                 self._log, self.subject_count = log, await asyncio.to_thread(self._count_subjects, log)
             return log
 
-    def iterate_subjects(self) -> Iterator[str]:
-        """A thread may consume the result."""
-        yield from (entry.removeprefix("subject:") for entry in self._log if entry.startswith("subject:"))
+    def iterate_client_hashes(self) -> Iterator[int]:
+        """Yield the hash_client_id of each revoked client. A thread may consume the result."""
+        yield from (parse_client_hash(x) for x in self._log if x.startswith(("subject:", DEVICE_PREFIX)))
 
     async def write_log(self, log: Log[str], stored_reference: LogReference[str]) -> None:
         """Write the segments of `log` that `stored_reference` lacks."""

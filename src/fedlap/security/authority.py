@@ -15,8 +15,7 @@ from fedlap.security.certificates import (
     create_certificate_authority,
     issue_signing_certificate,
 )
-from fedlap.security.generations import ISSUER_NAME
-from fedlap.security.machines import GRANT_NAME, REPLACEMENT_PREFIX, MachineId, create_serial
+from fedlap.security.machines import GRANT_NAME, ISSUER_NAME, REPLACEMENT_PREFIX, MachineId, create_serial
 from fedlap.security.roles import ROLES, NodeRole
 from fedlap.security.signing_keys import (
     KeyPair,

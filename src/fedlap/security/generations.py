@@ -11,8 +11,7 @@ import re
 from collections.abc import Iterable
 
 from fedlap.protocol.ledger_messages import hash_client_id
-from fedlap.security.machines import ISSUER_NAME as ISSUER_NAME
-from fedlap.security.machines import REPLACEMENT_PREFIX, MachineId, parse_machine_id
+from fedlap.security.machines import ISSUER_NAME, REPLACEMENT_PREFIX, MachineId, parse_machine_id
 
 DEVICE_PREFIX = "device:"
 HASH_PREFIX = f"{DEVICE_PREFIX}#"

@@ -40,7 +40,7 @@ from fedlap.operations.enrolment.enrolment_registry import record_revocation
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, PeerConfig, load_node_config, update_node_settings
 from fedlap.security.authority import Authority, KeyKind, RotationStep
-from fedlap.security.generations import ISSUER_NAME
+from fedlap.security.machines import ISSUER_NAME
 from fedlap.security.pem_files import read_public_key
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key

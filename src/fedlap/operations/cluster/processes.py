@@ -22,7 +22,7 @@ from fedlap.operations.cluster.provisioning import (
 from fedlap.operations.cluster.upgrade import upgrade_before_start
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableError
-from fedlap.security.generations import ISSUER_NAME
+from fedlap.security.machines import ISSUER_NAME
 
 _STOP_TIMEOUT_SECONDS = 15.0
 _POLL_SECONDS = 0.05

@@ -40,8 +40,7 @@ from fedlap.runtime.config import (
 )
 from fedlap.security.authority import Authority, create_authority
 from fedlap.security.files import load_authority_file, write_node_credentials
-from fedlap.security.generations import ISSUER_NAME
-from fedlap.security.machines import GRANT_NAME
+from fedlap.security.machines import GRANT_NAME, ISSUER_NAME
 from fedlap.security.roles import NODE_ROLES, Role
 from fedlap.security.tokens import DEFAULT_LIFETIME_SECONDS, read_unverified_claims
 from fedlap.storage.durable import write_file_durably
