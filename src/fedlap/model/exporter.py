@@ -76,8 +76,11 @@ def _write_model(
             tensors += list_tensors(path)
         else:
             _copy_blob(path, get_asset_path(directory, asset.file_name), asset.digest, asset.file_name)
+    # A continuation's version 0 is its origin's version, so the two exports have the same weights file.
+    job = chain.descriptor
+    origin = job.origin if version == 0 and job.origin else f"{job.job_id}@{version}"
     with (directory / WEIGHTS_FILE_NAME).open("wb") as file:
-        file.writelines(serialise_tensors(tensors, f"{chain.descriptor.job_id}@{version}"))
+        file.writelines(serialise_tensors(tensors, origin))
 
 
 def _require_empty_directory(directory: Path, own_path: Path | None = None) -> None:
