@@ -11,6 +11,7 @@ from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.model.provenance import verify_export
+from fedlap.model.tensor_file import list_tensors, read_stored_origin, serialise_tensors
 from fedlap.operations.job_control.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn
@@ -68,8 +69,10 @@ async def check_jobs(root, operator, phases):
         assert [summary.round for summary in status.history] == list(range(1, status.latest_version + 1))
         await export_job(operator, job_id, root / job_id, lambda *_: None, include_history=True)
         assert verify_export(root / job_id).version == status.latest_version
-    weights = [(root / name / "model.safetensors").read_bytes() for name in ("export", "finished")]
-    assert weights[0] == weights[1]
+    # The new export differs only in the origin that its metadata names.
+    tensors = list_tensors(path := root / "finished" / "model.safetensors")
+    assert b"".join(serialise_tensors(tensors, read_stored_origin(path))) == path.read_bytes()
+    assert b"".join(serialise_tensors(tensors)) == (root / "export" / "model.safetensors").read_bytes()
     profile = load_access_profile(root / "revoked.toml")
     async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
         for url in profile.coordinator_urls:
