@@ -60,6 +60,8 @@ class ScheduledCalls:
         self._next_probe_time = time.monotonic() + probe_seconds / _MAX_PROBE_TIME_SHARE
         self._real_step_seconds = deque([0.0], maxlen=2)
         """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
+        self._was_suspended = False
+        """During the steps of the last round."""
         self._call_count = 0
         self._errors: deque[tuple[int, BaseException]] = deque()
         """Those that are yet to be raised, each with the number of its call."""
@@ -105,6 +107,7 @@ class ScheduledCalls:
         """Return at the round's scheduled end. `train` runs as many real steps as fit."""
         clock = RoundClock(plan, self.schedule.compute_round_times(plan, self._submit_probe()))
         cancel_event, longest_seconds = threading.Event(), self.schedule.steps.longest_step_seconds
+        step_seconds = max(clock.times.step_seconds, self.schedule.steps.get_step_seconds(plan.block))
         started_count, last_step_time = 0, 0.0
 
         def should_continue(step_count: int) -> bool:
@@ -135,7 +138,9 @@ class ScheduledCalls:
                 result = _get_ready_result(future)
                 self._apply_probe(collection_time)
                 self._raise_error(call_number)
-                return self._choose_output(plan, clock, collection_time, result)
+                output = self._choose_output(plan, clock, collection_time, result)
+                slowdown_factor = max(self.schedule.steps.get_step_seconds(plan.block) / step_seconds, 1.0)
+                return output and replace(output, cost_share=time_share / slowdown_factor)
             finally:
                 cancel_round()
 
@@ -147,8 +152,19 @@ class ScheduledCalls:
         except asyncio.CancelledError:
             cancel_round()
             raise
-        result = _get_ready_result(future)
+        time_share, result = self._record_time_share(plan, clock), _get_ready_result(future)
         return PendingRound(result.step_count if result else started_count, collect_result)
+
+    def _record_time_share(self, plan: RoundPlan, clock: RoundClock) -> float:
+        """Return the share of the round's steps that a suspension has left, by the clock alone.
+
+        A suspension also shortens the next round, whose deadline does not move. A round that is short for
+        any other reason is that of a slow device, which the job's plan expects to pay in full.
+        """
+        was_suspended, self._was_suspended = self._was_suspended, clock.suspended_step_count > 0
+        if not (was_suspended or self._was_suspended):
+            return 1.0
+        return min(max(clock.step_count - clock.suspended_step_count, 1) / plan.step_count, 1.0)
 
     def _choose_output(
         self, plan: RoundPlan, clock: RoundClock, collection_time: float, result: RoundOutput | None
