@@ -192,3 +192,15 @@ async def test_round_has_a_result_only_on_the_digests_of_its_plan(tmp_path, is_b
         digests = client.block_digests if is_base else (add_revision(client, 1)[1], client.block_digests[1])
 
         assert (await client.train_round(block_digests=digests)).step_count == LOCAL_STEPS * is_base
+
+
+@use_virtual_clock
+async def test_repeated_unload_makes_no_call_outside_the_schedule(tmp_path):
+    """The client opens a job twice if it has to download the descriptor."""
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        calls = []
+        trainer.unload_model = lambda: calls.append("unload_model")
+        for _ in range(2):
+            await client.learner.unload_model()
+
+    assert calls == ["unload_model"]

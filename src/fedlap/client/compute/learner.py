@@ -56,6 +56,8 @@ class TrainerLearner:
         self._create_threads()
         self._job: JobDescriptor
         self._schedule: ScheduledCalls | None = None
+        self._has_ended_schedule = False
+        """Since the last load."""
         self._example_count, self._garbage_collection_seconds = 0, 0.0
         self._write_numbers = itertools.count()
         self._last_write_numbers: dict[int, int] = {}
@@ -89,7 +91,7 @@ class TrainerLearner:
 
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         await self._end_schedule()
-        self._job = job
+        self._job, self._has_ended_schedule = job, False
         self._example_count = await self._call_trainer(self._blocks.load_model, job, block_digests)
         if has_schedule(job):
             self._schedule = await self._call_trainer(self._measure_schedule, block_digests)
@@ -101,9 +103,11 @@ class TrainerLearner:
         return await self._call_trainer(self._count_examples, self._blocks.trainer)
 
     async def unload_model(self) -> None:
-        if self._schedule is None:
+        # Only a schedule hides the time and the errors of a call that follows a private round.
+        if self._schedule is not None:
+            await self._end_schedule()
+        elif not (self._has_ended_schedule or self._blocks.trainer.has_abandoned_call):
             await self._call_trainer(self._blocks.unload_model)
-        await self._end_schedule()
 
     async def write_block(self, block: int, digest: str) -> str:
         # The revision outlives the blob, which the store may delete before the thread is free.
@@ -145,7 +149,8 @@ class TrainerLearner:
             interrupt, self._blocks.unload_model, self._garbage_collection_seconds
         )
         trainer.close_handle()
-        self._blocks, self._schedule = TrainerBlocks(self._trainer, self._store), None
+        self._blocks = TrainerBlocks(self._trainer, self._store)
+        self._schedule, self._has_ended_schedule = None, True
         if not is_unloaded:
             logger.error("a call of the trainer does not return, and no round has a result until it does")
             self._trainer_thread.stop_thread()
