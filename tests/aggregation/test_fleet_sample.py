@@ -1,5 +1,8 @@
 """The sample of the fleet: exact for a small one, bounded for a large one, and the same after any merge."""
 
+import asyncio
+import time
+
 import pytest
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
@@ -114,6 +117,25 @@ def test_client_that_cannot_load_a_model_counts_again_once_it_has_loaded_one():
     sample, failure = FleetSample(), CheckIn("job", is_available=False, refusal=JobRefusal("load_error"))
     check_ins = (failure, FIRST_CONTACT, CheckIn("job", 0, 0))
     assert [record_clients(sample, [0], item).count_able_clients() for item in check_ins] == [0, 0, 1]
+
+
+@pytest.mark.parametrize(
+    ("day_count", "expected_count"),
+    [(-30, 1), (6, 1), pytest.param(8, 0, marks=pytest.mark.xfail(strict=True, reason="E3"))],
+)
+async def test_clients_age_while_their_aggregator_is_stopped(
+    tmp_path, monkeypatch, day_count, expected_count
+):
+    file = SampleFile(tmp_path)
+    record_clients(file.sample, [0], now=time.monotonic())
+    task = asyncio.create_task(file.save_continuously())
+    await asyncio.sleep(0)
+    task.cancel()
+    await asyncio.wait([task])
+    start_time = time.time() + day_count * DAY_SECONDS
+    monkeypatch.setattr(time, "time", lambda: start_time)
+    (sample := SampleFile(tmp_path).sample).discard_expired_clients(time.monotonic())
+    assert sample.count_able_clients() == expected_count
 
 
 def test_corrupt_file_gives_an_empty_sample(tmp_path):

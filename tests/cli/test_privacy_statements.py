@@ -5,7 +5,8 @@ import json
 
 import numpy as np
 import pytest
-from safetensors.numpy import save_file
+
+from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClientfrom safetensors.numpy import save_file
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
@@ -64,9 +65,23 @@ async def test_validate_submit_status_and_export_state_the_same_job(job_path, tm
             with pytest.raises(InvalidInputError, match="weaker"):
                 await run_in_thread("job", command, job_path)
     job_path.write_text(job_path.read_text().replace("privacy_epsilon = inf\n", ""))
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("fedlap.operations.custody.key_holders.ADVISORY_TIMEOUT_SECONDS", 0.1)
-        assert statement in (await run_in_thread("job", "validate", job_path)).stdout
+    assert statement in (await run_in_thread("job", "validate", job_path)).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="E3")
+async def test_validation_awaits_a_slow_cluster_and_names_what_it_cannot_check(job_path, tmp_path, monkeypatch):
+    get_policy = OperatorClient.get_policy
+
+    async def delay_answer(*arguments):
+        await asyncio.sleep(ADVISORY_TIMEOUT_SECONDS + 0.5)
+        return await get_policy(*arguments)
+
+    monkeypatch.setattr(OperatorClient, "get_policy", delay_answer)
+    async with run_cluster(tmp_path / "cluster") as cluster:
+        await cluster.operator.list_jobs()
+        output = (await asyncio.to_thread(run_command, "job", "validate", job_path)).output
+        assert "Read from the cluster's key holders" in output and "not checked" not in output
+    assert "not checked" in (await asyncio.to_thread(run_command, "job", "validate", job_path)).output
 
 
 async def test_validation_needs_key_holders_for_a_masked_job_only(job_path, tmp_path):

@@ -170,3 +170,14 @@ def test_a_validation_without_a_cluster_assumes_the_budget_period_that_the_job_n
     text = describe_privacy(plan_job(job, choose_default_policy(job.spec)))
     assert f"{periods[-1]}: epsilon {epsilon or 8:g}," in text
     assert f"a client's epsilon is at most {epsilon or 8:g}." in text
+
+
+@pytest.mark.xfail(strict=True, reason="E2")
+async def test_a_continuation_can_lower_epsilon_only_for_chats_that_no_higher_one_has_read():
+    async with run_planner(POLICY) as planner:
+        january = await planner.run_job("january", released_count=1, periods=("2027-01",))
+        february = await planner.run_job("february", january, 1, periods=("2027-02",), privacy_epsilon=7.0)
+        await planner.plan_job("again", february, periods=("2027-02",), privacy_epsilon=7.0)
+        for periods, epsilon, minimum in ((("2027-02", "2027-01"), 7.0, 8), (("2027-02",), 6.0, 7)):
+            with pytest.raises(InvalidInputError, match=f"at least their {minimum}$"):
+                await planner.plan_job("again", february, periods=periods, privacy_epsilon=epsilon)

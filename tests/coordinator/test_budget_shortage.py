@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_job_cost
@@ -14,8 +15,11 @@ from fedlap.operations.job_control.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.eligibility import AttributeRange
 from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.support.cluster import wait_until
@@ -61,6 +65,47 @@ async def test_a_job_without_budget_says_so_after_a_wipe_and_its_remedy_finishes
             )
             await wait_for_phase(operator, "second", "finished")
         assert validated.guarantee == (await load_descriptor(operator, tmp_path, "second")).guarantee
+
+
+@pytest.mark.xfail(strict=True, reason="B5")
+async def test_round_1_waits_although_wiped_clients_report_a_full_budget(tmp_path, monkeypatch):
+    get_policy = KeyHolderClient.get_policy
+
+    async def count_absent_clients(self):
+        return replace(await get_policy(self), enrolled_count=6)
+
+    def has_opened_or_waits(status):
+        return status.open_rounds or "none is spent yet" in status.reason
+
+    async with run_servers(tmp_path, policy=PrivacyPolicy(min_sum_size=2, max_epsilon=8.0)) as operator:
+        async with run_client_pair(tmp_path):
+            await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
+            await wait_for_phase(operator, "first", "finished")
+        for index in range(2):
+            shutil.rmtree(tmp_path / f"client-{index}")
+        monkeypatch.setattr(KeyHolderClient, "get_policy", count_absent_clients)
+        await submit_tiny_job(operator, tmp_path / "model", SPEC, "second")
+        async with run_clients(tmp_path, [TinyTrainer() for _ in range(3)]):
+            assert not (await wait_for_status(operator, "second", has_opened_or_waits)).open_rounds
+
+
+async def test_a_job_with_eligibility_is_not_planned_before_an_aggregator_has_sent_its_sample(tmp_path):
+    spec = replace(SPEC, eligibility={"release": AttributeRange("0")})
+    async with join_thread_calls(), run_servers(tmp_path) as operator, run_client_pair(tmp_path):
+        await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await wait_for_status(operator, "first", lambda status: status.latest_version)
+    servers = [
+        run_coordinator(get_node_directory(tmp_path, "coordinator-1")),
+        run_key_holder(get_node_directory(tmp_path, "key-holder-1")),
+    ]
+    profile = create_access_profile(tmp_path, "operator", "operator")
+    async with run_tasks(servers), OperatorClient(profile, retry_seconds=120) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", replace(spec, fleet_size=2), "second")
+        async with OperatorClient(profile, retry_seconds=0) as client:
+            with pytest.raises(UnavailableError, match="no aggregator has told the leader"):
+                await submit_tiny_job(client, tmp_path / "model", spec, "third")
+        async with run_tasks([run_aggregator(get_node_directory(tmp_path, "aggregator-1"))]):
+            await submit_tiny_job(operator, tmp_path / "model", spec, "third")
 
 
 async def test_offline_clients_and_their_budgets_outlast_a_restart_of_every_server(tmp_path):
