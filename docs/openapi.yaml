@@ -1039,6 +1039,8 @@ components:
         origin_budget_count: {type: integer, minimum: 0, maximum: 9007199254740992, description: 'The most budgets
             that the jobs which it continues had for the chats of one budget of this job. Release 0.5.0 did not
             check it, so its covers_origin can be wrong after a change of the budget period.'}
+        max_origin_epsilon: {type: number, minimum: 0.01, maximum: 100.0, description: 'The highest epsilon of the
+            jobs that it continues, in other periods, if that exceeds its own.'}
       required: [epsilon]
     Comparison:
       description: What an evaluation job compares. Its version 0 is the candidate.
@@ -1673,6 +1675,11 @@ components:
           - {type: 'null'}
           default: 0.0
         origin_budget_count: {type: integer, minimum: 0, maximum: 9007199254740992, default: 1}
+        max_origin_cost:
+          anyOf:
+          - {type: number}
+          - {type: 'null'}
+          default: null
       required: []
     RecordedCosts:
       description: They follow from the clients' participation alone, which the coordinators see anyway.

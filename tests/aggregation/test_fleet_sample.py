@@ -121,7 +121,7 @@ def test_client_that_cannot_load_a_model_counts_again_once_it_has_loaded_one():
 
 @pytest.mark.parametrize(
     ("day_count", "expected_count"),
-    [(-30, 1), (6, 1), pytest.param(8, 0, marks=pytest.mark.xfail(strict=True, reason="E3"))],
+    [(-30, 1), (6, 1), (8, 0)],
 )
 async def test_clients_age_while_their_aggregator_is_stopped(
     tmp_path, monkeypatch, day_count, expected_count

@@ -5,11 +5,11 @@ import json
 
 import numpy as np
 import pytest
-
-from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClientfrom safetensors.numpy import save_file
+from safetensors.numpy import save_file
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
+from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PrivacyPolicy
 from tests.support.cluster import run_cluster
@@ -58,7 +58,7 @@ async def test_validate_submit_status_and_export_state_the_same_job(job_path, tm
             json.loads((tmp_path / "export" / "fedlap_provenance.json").read_text())["privacy"] == statement
         )
 
-        continued = await run_in_thread("job", "validate", job_path, "--from", job_id)
+        continued = await run_in_thread("job", "validate", job_path, "--from", f"{job_id}@0")
         assert "together with the jobs that it continues" in continued.stdout
         job_path.write_text(job_path.read_text() + "privacy_epsilon = inf\n")
         for command in ("validate", "submit"):
@@ -68,8 +68,9 @@ async def test_validate_submit_status_and_export_state_the_same_job(job_path, tm
     assert statement in (await run_in_thread("job", "validate", job_path)).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="E3")
-async def test_validation_awaits_a_slow_cluster_and_names_what_it_cannot_check(job_path, tmp_path, monkeypatch):
+async def test_validation_awaits_a_slow_cluster_and_names_what_it_cannot_check(
+    job_path, tmp_path, monkeypatch
+):
     get_policy = OperatorClient.get_policy
 
     async def delay_answer(*arguments):

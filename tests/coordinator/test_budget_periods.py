@@ -172,7 +172,6 @@ def test_a_validation_without_a_cluster_assumes_the_budget_period_that_the_job_n
     assert f"a client's epsilon is at most {epsilon or 8:g}." in text
 
 
-@pytest.mark.xfail(strict=True, reason="E2")
 async def test_a_continuation_can_lower_epsilon_only_for_chats_that_no_higher_one_has_read():
     async with run_planner(POLICY) as planner:
         january = await planner.run_job("january", released_count=1, periods=("2027-01",))

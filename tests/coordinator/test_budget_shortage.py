@@ -67,12 +67,11 @@ async def test_a_job_without_budget_says_so_after_a_wipe_and_its_remedy_finishes
         assert validated.guarantee == (await load_descriptor(operator, tmp_path, "second")).guarantee
 
 
-@pytest.mark.xfail(strict=True, reason="B5")
 async def test_round_1_waits_although_wiped_clients_report_a_full_budget(tmp_path, monkeypatch):
     get_policy = KeyHolderClient.get_policy
 
     async def count_absent_clients(self):
-        return replace(await get_policy(self), enrolled_count=6)
+        return replace(await get_policy(self), enrolled_count=10)
 
     def has_opened_or_waits(status):
         return status.open_rounds or "none is spent yet" in status.reason

@@ -19,6 +19,7 @@ from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.quality import add_statistics, assess_comparison, assess_quality
 from fedlap.coordinator.funnel.outcomes import ClientOutcomes
+from fedlap.coordinator.remaining_costs import fetch_remaining_costs
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -26,14 +27,17 @@ from fedlap.coordinator.state import service_state as transitions
 from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, ClientReport, JobState
+from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import RoundSummary
+from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_until_first_exit
 
 logger = logging.getLogger(__name__)
 
 _POLLS_PER_STALL_TIMEOUT = 30
 _MAX_POLL_SECONDS = 0.1
+_COST_RETRY_SECONDS = 1.0
 
 
 class JobRunner:
@@ -44,6 +48,7 @@ class JobRunner:
         pool: AggregatorPool,
         sealer: Sealer,
         find_outage: Callable[[], Reason | None],
+        key_holders: KeyHolderClient,
     ) -> None:
         self.chain = chain
         self.job_id = chain.descriptor.job_id
@@ -51,6 +56,7 @@ class JobRunner:
         self._pool = pool
         self._sealer = sealer
         self._find_outage = find_outage
+        self._key_holders = key_holders
         self._progress_count = -1
         self._last_step_seconds: dict[str, float] = {}
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
@@ -273,9 +279,24 @@ class JobRunner:
                     continue
                 case "announce":
                     self.announce_change()
+                case CohortChange() if not self.job.cohorts and self.chain.descriptor.guarantee:
+                    await self._open_first_rounds()
                 case CohortChange() as change:
                     await self._record_cohorts(change)
             await asyncio.sleep(self.poll_seconds / 2)
+
+    async def _open_first_rounds(self) -> None:
+        """Decide again, once the key holders' ledger has limited the budgets that the clients report."""
+        supply = self.scheduler.invitations.supply
+        if client_ids := supply.list_unchecked_ids():
+            try:
+                costs = await fetch_remaining_costs(self._key_holders, self.chain.descriptor, client_ids)
+            except FedlapError as error:
+                logger.warning("job %s awaits the key holders' costs: %s", self.job_id, error)
+                return await asyncio.sleep(_COST_RETRY_SECONDS)
+            supply.record_remainders(costs)
+        if isinstance(change := self.scheduler.decide_action(get_time()), CohortChange):
+            await self._record_cohorts(change)
 
     async def _record_cohorts(self, change: CohortChange) -> None:
         """Make the cohorts durable, and only then announce them."""

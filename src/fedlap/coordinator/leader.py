@@ -253,7 +253,7 @@ class Leader:
             self._node, self.store, self.blobs, self.pool, self._monitor, self._seal_attempt_numbers
         )
         find_outage = functools.partial(self._find_outage, chain.descriptor.job_id)
-        return JobRunner(chain, self.store, self.pool, sealer, find_outage)
+        return JobRunner(chain, self.store, self.pool, sealer, find_outage, self.key_holders)
 
 
 def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:

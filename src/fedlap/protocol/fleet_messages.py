@@ -80,3 +80,5 @@ class FleetSnapshot(Message, frozen=True):
     measured: dict[str, SampleSnapshot] = msgspec.field(default_factory=dict)
     failures: dict[str, dict[str, SampleSnapshot]] = msgspec.field(default_factory=dict)
     """All are as in FleetSample."""
+    saved_unix_seconds: float | None = None
+    """Only in an aggregator's file. Release 0.5.0 did not record it."""

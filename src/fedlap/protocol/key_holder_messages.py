@@ -97,6 +97,8 @@ class FleetCosts(Message, frozen=True):
     None if a job had no noise, or if the record of one is lost."""
     origin_budget_count: Count = 1
     """As in FormalGuarantee, for the requested account and periods."""
+    max_origin_cost: float | None = None
+    """The highest limit of that account's jobs that read any of those periods. None if one is unknown."""
 
 
 class PolicyReply(Message, frozen=True):

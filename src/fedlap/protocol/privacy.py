@@ -144,6 +144,8 @@ class FormalGuarantee(msgspec.Struct, frozen=True, kw_only=True):
     origin_budget_count: Count | msgspec.UnsetType = msgspec.UNSET
     """The most budgets that the jobs which it continues had for the chats of one budget of this job.
     Release 0.5.0 did not check it, so its covers_origin can be wrong after a change of the budget period."""
+    max_origin_epsilon: Epsilon | msgspec.UnsetType = msgspec.UNSET
+    """The highest epsilon of the jobs that it continues, in other periods, if that exceeds its own."""
 
     def limit_total_epsilon(self, policy_epsilon: float) -> float:
         """Return the total limit that applies to the job under a policy with the limit `policy_epsilon`."""

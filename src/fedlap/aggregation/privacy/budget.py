@@ -3,6 +3,7 @@
 See journal/privacy-budget.md.
 """
 
+import bisect
 import math
 from typing import NamedTuple
 
@@ -185,6 +186,13 @@ def _choose_delta(job: JobDescriptor, enrolled_count: int, inherited: FormalGuar
     return inherited.delta
 
 
+def _find_epsilon(cost: float, delta: float, max_epsilon: float) -> float:
+    """Return the least multiple of 0.01 whose budget is at least `cost`, or `max_epsilon` if that is less."""
+    hundredths = range(math.ceil(100 * max_epsilon))
+    index = bisect.bisect_left(hundredths, cost, 1, key=lambda item: compute_max_cost(item / 100, delta))
+    return min(index / 100, max_epsilon)
+
+
 def plan_guarantee(
     job: JobDescriptor, epsilon: float, reply: PolicyReply, origin: JobDescriptor | None
 ) -> tuple[FormalGuarantee, float]:
@@ -194,15 +202,20 @@ def plan_guarantee(
     account_costs = reply.costs.account_costs.quantiles
     is_covered, origin_budget_count = not (job.origin or job.layout.origin), reply.costs.origin_budget_count
     if inherited:
-        origin_cost = origin_budget_count * compute_max_cost(inherited.epsilon, inherited.delta)
+        max_origin_epsilon = inherited.max_origin_epsilon or inherited.epsilon
+        min_cost = compute_max_cost(max_origin_epsilon, inherited.delta)
+        if spec.periods and reply.costs.max_origin_cost is not None:
+            min_cost = min(min_cost, reply.costs.max_origin_cost)
+        origin_cost = origin_budget_count * min_cost
         is_covered = (
             inherited.covers_origin
             and reply.costs.origin_entry_digests is not None
             and origin_cost <= compute_max_cost(epsilon, inherited.delta)
         )
-        if epsilon < inherited.epsilon:
+        if compute_max_cost(epsilon, inherited.delta) < min_cost:
+            min_epsilon = _find_epsilon(min_cost, inherited.delta, max_origin_epsilon)
             raise InvalidInputError(
-                f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {inherited.epsilon:g}"
+                f"{_describe_shared_budget(job, epsilon)}: raise it to at least their {min_epsilon:g}"
             )
     delta = _choose_delta(job, max(reply.enrolled_count, reply.costs.fleet_count), inherited)
     target = FormalGuarantee(epsilon=epsilon, delta=delta)
@@ -239,6 +252,8 @@ def plan_guarantee(
         guarantee = replace(guarantee, remaining_epsilon=remaining_epsilon)
     if inherited:
         guarantee = replace(guarantee, origin_budget_count=origin_budget_count)
+        if max_origin_epsilon > epsilon:
+            guarantee = replace(guarantee, max_origin_epsilon=max_origin_epsilon)
     if spec.periods:
         cost = reply.costs.max_cumulative_cost
         guarantee = replace(

@@ -5,6 +5,8 @@ import logging
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
@@ -23,9 +25,9 @@ class SampleFile:
         self.sample = FleetSample()
         self._path = data_directory / FILE_NAME
         try:
-            self.sample.merge_snapshot(
-                decode_message(self._path.read_bytes(), FleetSnapshot), time.monotonic()
-            )
+            snapshot = decode_message(self._path.read_bytes(), FleetSnapshot)
+            age_seconds = max(time.time() - (snapshot.saved_unix_seconds or self._path.stat().st_mtime), 0.0)
+            self.sample.merge_snapshot(snapshot, time.monotonic() - age_seconds)
         except FileNotFoundError:
             pass
         except (InvalidInputError, OSError) as error:
@@ -40,6 +42,7 @@ class SampleFile:
                 await asyncio.to_thread(self._write_file, self.sample.create_snapshot(time.monotonic()))
 
     def _write_file(self, snapshot: FleetSnapshot) -> None:
+        snapshot = replace(snapshot, saved_unix_seconds=time.time())
         try:
             write_file_durably(self._path, encode_message(snapshot), mode=SECRET_FILE_MODE)
         except OSError as error:

@@ -4,6 +4,8 @@ The key holders have the masked jobs, also of other clusters and after their exp
 plain jobs, and those whose costs the key holders have lost.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_max_cost
@@ -29,10 +31,18 @@ async def add_statement_evidence(
     # The key holders release a round before it commits, so their later reply has every round of `state`.
     state = leader.store.state
     recorded = {job.descriptor_digest: job for job in (await leader.key_holders.list_jobs()).jobs}
-    account_periods = (
-        job.periods for job in recorded.values() if job.account == account and not job.is_unused
+    account_jobs = [job for job in recorded.values() if job.account == account and not job.is_unused]
+    account_costs = [
+        job.limits.account_cost if job.limits else math.inf
+        for job in account_jobs
+        if count_earlier_budgets([job.periods], periods)
+    ]
+    max_origin_cost = max(account_costs, default=0.0)
+    costs = replace(
+        costs,
+        origin_budget_count=count_earlier_budgets((job.periods for job in account_jobs), periods),
+        max_origin_cost=max_origin_cost if max_origin_cost < math.inf else None,
     )
-    costs = replace(costs, origin_budget_count=count_earlier_budgets(account_periods, periods))
     if policy.budget_period is None:
         return costs
     known_ids = {job.job_id for job in recorded.values()} | {job.job_id for job in state.jobs}

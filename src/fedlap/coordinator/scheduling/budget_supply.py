@@ -6,7 +6,7 @@ The others are assumed to be like the measured ones were at first. See journal/p
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from fedlap.aggregation.fleet.fleet_sample import ClientSample, FleetSample, is_unable_to_train
 from fedlap.aggregation.privacy.budget import USABLE_BUDGET_SHARE
@@ -32,10 +32,22 @@ class BudgetSupply:
         self._fleet = fleet
         self._member_ids: dict[int, set[str]] = {}
         """By open round."""
+        self._recorded_remainders: dict[str, float] = {}
+        """By client, the cost that the key holders' ledger left it before round 1."""
         self.read_sample()
 
     def record_cohorts(self, cohorts: Sequence[Cohort]) -> None:
         self._member_ids = {cohort.round: set(cohort.client_ids) for cohort in cohorts}
+
+    def list_unchecked_ids(self) -> list[str]:
+        """Return the measured clients whose reports record_remainders has not yet limited."""
+        clients = self._get_measured_clients().values
+        return [key for key, item in clients.items() if item.budget and key not in self._recorded_remainders]
+
+    def record_remainders(self, remaining_costs: Mapping[str, float]) -> None:
+        """A client that has lost its ledger reports a full budget until the key holders refuse an update."""
+        self._recorded_remainders.update(remaining_costs)
+        self.read_sample()
 
     def read_sample(self) -> None:
         """Update the estimates from the fleet's sample."""
@@ -44,9 +56,10 @@ class BudgetSupply:
         """The measured clients, by the further rounds that they can pay for."""
         self._initial_client_counts: Counter[int] = Counter()
         self._failed_count = 0
-        for client in measured.values.values():
-            self._client_counts[self._count_affordable_rounds(client.budget)] += measured.weight
-            self._initial_client_counts[self._count_affordable_rounds(client.first_budget)] += measured.weight
+        for client_id, client in measured.values.items():
+            self._client_counts[self._count_affordable_rounds(client_id, client.budget)] += measured.weight
+            initial_count = self._count_affordable_rounds(client_id, client.first_budget)
+            self._initial_client_counts[initial_count] += measured.weight
             self._failed_count += measured.weight * client.is_unable
         self._arrival_counts: Counter[int] = Counter()
         """The clients that have checked in during the job, by its latest version at their first time."""
@@ -114,7 +127,7 @@ class BudgetSupply:
         measured, client_counts = self._get_measured_clients(), self._client_counts.copy()
         for client_id, client in measured.values.items():
             if client.budget:
-                client_counts[self._count_affordable_rounds(client.budget)] -= measured.weight
+                client_counts[self._count_affordable_rounds(client_id, client.budget)] -= measured.weight
                 client_counts[self._count_unassigned_rounds(client_id, client.budget)] += measured.weight
         version = min(self._member_ids, default=1) - 1
         client_count = self._known_count + self._predict_arrivals(round_count, version)
@@ -166,15 +179,18 @@ class BudgetSupply:
         arrival_count = sum(count for key, count in self._arrival_counts.items() if key >= start_version)
         return min(arrival_count * round_count / window_rounds, max_count)
 
-    def _count_affordable_rounds(self, budget: BudgetReport | None) -> int:
-        return min(budget.remaining_rounds, self._job.spec.rounds) if budget else 0
+    def _count_affordable_rounds(self, client_id: str, budget: BudgetReport | None) -> int:
+        round_count = min(budget.remaining_rounds, self._job.spec.rounds) if budget else 0
+        if (cost := self._recorded_remainders.get(client_id)) is None:
+            return round_count
+        return min(round_count, math.floor(max(cost, 0.0) / self._job.get_guarantee().budget_per_round))
 
     def _count_unassigned_rounds(self, client_id: str, budget: BudgetReport) -> int:
         last_round = budget.last_charged_round
         unpaid_count = sum(
             client_id in ids for number, ids in self._member_ids.items() if number > last_round
         )
-        return max(self._count_affordable_rounds(budget) - unpaid_count, 0)
+        return max(self._count_affordable_rounds(client_id, budget) - unpaid_count, 0)
 
     def _get_measured_clients(self) -> ClientSample:
         sample = self._fleet.measured.get(self._job.job_id) if self._job.guarantee else None

@@ -1,6 +1,5 @@
 """Set-up of key holders. Their directory is a cluster directory with an authority of its own."""
 
-import asyncio
 import contextlib
 import math
 import time
@@ -31,9 +30,9 @@ from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holder_access import Enroller, KeyHolderGrant
 from fedlap.operations.enrolment.enrolment_registry import count_enrolments, list_revocations
 from fedlap.operations.job_control.jobs import get_cluster_policy
-from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, OperatorClient
+from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.eligibility import Eligibility
-from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError
+from fedlap.protocol.errors import ConflictError, InvalidInputError, UnavailableError
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.periods import PeriodLength, Periods, compute_budget_start
 from fedlap.protocol.privacy import DEMO_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
@@ -225,9 +224,13 @@ async def find_policy(
     if not profile_path.exists():
         return None
     profile = load_access_profile(profile_path)
-    with contextlib.suppress(FedlapError, TimeoutError):
-        async with asyncio.timeout(ADVISORY_TIMEOUT_SECONDS), OperatorClient(profile) as client:
-            return await get_cluster_policy(client, None, None, eligibility, periods), CLUSTER_POLICY_SOURCE
+    with contextlib.suppress(UnavailableError):
+        async with OperatorClient(profile) as client:
+            # A stopped cluster needs no retries. A running one may be slow, or elect a leader.
+            statuses = await client.get_node_statuses()
+            if not all(isinstance(status, UnavailableError) for status in statuses.values()):
+                reply = await get_cluster_policy(client, None, None, eligibility, periods)
+                return reply, CLUSTER_POLICY_SOURCE
     if not has_topology(directory := profile_path.parent / KEY_HOLDER_DIRECTORY_NAME):
         return None
     return PolicyReply(load_policy(directory), (), count_enrolments(directory), True), str(directory)
