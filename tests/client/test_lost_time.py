@@ -39,7 +39,6 @@ async def test_cost_share_follows_a_measured_slowdown(tmp_path):
     assert [item.cost_share for item in rounds] == [0.25, 1.0]
 
 
-@pytest.mark.xfail(strict=True, reason="the charge ignores cost_share")
 def test_cost_share_lowers_the_norm_and_the_charge():
     updates = []
     for cost_share in (1.0, 0.25):
