@@ -29,5 +29,6 @@ the later loss of that disk. With the disk lost before the upgrade, the issuer s
 **Original scripts.** The last passes. The other three wait for a retirement or a reported loss, which no longer occur, and exit with 2. Copies that wait
 for longer than a lifetime, or for the restarted issuer, pass.
 
-**Cost.** The lists keep an entry for each revoked device, and a starting issuer reads them all. A device's request takes one more hash. The issuer polls each party
+**Cost.** The lists keep an entry for each revoked device, and a starting issuer reads them all. With a million enrolled and a million revoked devices on four busy cores, `benchmarks.revocations` measured
+23 s for that start, 15 s for revoking the last 100,000, and a longest stall of 0.29 s. A device's request takes one more hash. The issuer polls each party
 every second. Its token may add device entries, so the thief of an issuer can now revoke devices for good, as the thief of a coordinator could before.

@@ -9,6 +9,7 @@
 | `leads/empty_grant_token_is_accepted` | Nothing parsed a grant's tokens | `cluster add-key-holders` checks the form and the role of both. A stored grant is not checked, so that a bad one blocks no command that replaces it |
 
 **Tests.** `test_subject_entry_leaves_the_issuer_working_and_says_so`, `test_key_holders_confirm_no_machine_id_of_another_authority` and `tests/security/test_grant_files.py`.
+A test in `test_enrolments.py` expected the confirmation of an aggregator of an invented authority, which is this bug. It now uses the cluster's authority.
 
 **Original scripts.** All three pass.
 

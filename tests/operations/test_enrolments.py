@@ -9,7 +9,7 @@ from typer.testing import CliRunner
 
 from fedlap import operations
 from fedlap.cli.main import app
-from fedlap.operations.cluster.provisioning import create_access_profile
+from fedlap.operations.cluster.provisioning import create_access_profile, load_authority
 from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
 from fedlap.operations.enrolment.enrolment_registry import count_enrolments, record_enrolments
@@ -52,7 +52,7 @@ async def test_revocation_of_an_id_that_no_credential_has_is_not_reported_as_a_r
         profile = create_access_profile(tmp_path, "device", "a")
         assert not await is_reported_as_revoked(f"token:{read_unverified_claims(profile.token).jti}")
         assert await is_reported_as_revoked(enrol_client(tmp_path, "b"))
-        assert await is_reported_as_revoked("token:aggregator-9.0123abcd.0")
+        assert await is_reported_as_revoked(f"token:{load_authority(tmp_path).get_token_id('aggregator-9')}")
 
 
 async def test_subject_of_a_node_or_a_grant_is_not_reported_as_revoked(tmp_path):
