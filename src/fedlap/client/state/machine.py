@@ -353,10 +353,11 @@ class ClientMachine:
         entries = (record, self._inactive_jobs.pop_job(chain.descriptor.job_id))
         known = [item for item in entries if item and item.descriptor_digest == chain.descriptor_digest]
         stale_blocks.update(*(item.stale_blocks for item in known))
-        if version >= 0 and not known:
-            # The record has lost the job, and with it any pending resync.
-            stale_blocks.update(range(len(chain.descriptor.layout.blocks)))
         unanswered_rounds = {number for item in known for number in item.unanswered_rounds}
+        if version >= 0 and not known:
+            # The record has lost the job, and with it any pending resync and any update of an open round.
+            unanswered_rounds.update(range(version + 1, version + 1 + chain.descriptor.open_round_count))
+            stale_blocks.update(range(len(chain.descriptor.layout.blocks)))
         privacy = self._create_account(chain, record.ledger, snapshot)
         self.job = JobState(
             *(self._client_id, stored_job, stale_blocks, unanswered_rounds),
