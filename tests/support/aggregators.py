@@ -41,7 +41,7 @@ from fedlap.protocol.device_messages import (
     UploadReply,
 )
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
-from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.errors import FencedError, NotFoundError, UnavailableError
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import Asset, BlockLayout, ModelLayout
 from fedlap.protocol.log import LogReference
@@ -348,8 +348,9 @@ class ScriptedLeader:
         body: object = None,
         digest: str | None = None,
         headers: dict[str, str] | None = None,
+        is_confirmed: bool = True,
     ) -> UploadReply:
-        """Send `payload` from `offset`, or `body` in its place."""
+        """Send `payload` from `offset`, or `body` in its place. Without is_confirmed, the leader is silent."""
         url = self.urls[aggregator_index] + UPLOAD_PATH.format(digest=digest or hash_update(payload).digest)
         headers = {UPLOAD_LENGTH_HEADER: str(len(payload)), UPLOAD_OFFSET_HEADER: str(offset)} | (
             headers or {}
@@ -360,8 +361,26 @@ class ScriptedLeader:
         if body is None and method == "PUT":
             body = iterate_chunks(memoryview(payload)[offset:])
             headers["Content-Length"] = str(len(payload) - offset)
-        async with self.get_device(client_id).request(method, url, headers=headers, data=body) as response:
-            return decode_message(await response.read(), UploadReply)
+
+        async def request_reply() -> UploadReply:
+            async with self.get_device(client_id).request(
+                method, url, headers=headers, data=body
+            ) as response:
+                return decode_message(await response.read(), UploadReply)
+
+        request = asyncio.create_task(request_reply())
+        try:
+            while is_confirmed and not (await asyncio.wait([request], timeout=0.005))[0]:
+                await self._confirm_rounds(self.urls[aggregator_index])
+            return await request
+        finally:
+            request.cancel()
+
+    async def _confirm_rounds(self, url: str) -> None:
+        """A leader's regular exchange, which an aggregator awaits before it answers "received"."""
+        if not self._exchange_locks[url].locked():
+            with contextlib.suppress(FencedError, UnavailableError):
+                await self.exchange_messages(url, epoch=self._views[url].epoch)
 
     async def download_path(self, path: str, client_id: str = "reader", **options: object) -> bytes:
         async with self.get_device(client_id).request("GET", self.urls[0] + path, **options) as response:
