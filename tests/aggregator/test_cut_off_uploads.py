@@ -1,9 +1,6 @@
 """An aggregator answers "received" only once a leader has confirmed that the round is still open."""
 
-import pytest
 
-
-@pytest.mark.xfail(strict=True, reason="a cut-off aggregator answers from its last view")
 async def test_cut_off_aggregator_does_not_answer_received_to_a_stale_update(leader):
     payload = leader.create_payload(1, 0)
     await leader.assign_clients(["late", "punctual"], leader.urls[1])
@@ -18,7 +15,6 @@ async def test_cut_off_aggregator_does_not_answer_received_to_a_stale_update(lea
     assert (await leader.send_upload("late", 1, payload, 1, method="GET")).status == "stale"
 
 
-@pytest.mark.xfail(strict=True, reason="a cut-off aggregator answers from its last view")
 async def test_unconfirmed_update_is_kept_and_counts(leader):
     payload = leader.create_payload(1, 0)
     assert (await leader.send_upload("client", 1, payload, is_confirmed=False)).status == "partial"

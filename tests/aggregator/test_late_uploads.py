@@ -118,6 +118,7 @@ async def test_held_upload_counts_when_the_seal_is_abandoned(leader, ending):
     else:
         leader.epoch += 1
         await leader.push_view()
+        await leader.assign_clients([], leader.urls[0])
     assert (await request).status == "received"
     _, mean = await leader.seal_round(1)
     np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads))

@@ -162,11 +162,12 @@ async def test_an_aggregator_whose_cohort_may_be_outdated_does_not_forbid_an_upl
     payload, ticket = leader.create_payload(1, 0), leader.create_ticket(1)
     await leader.assign_clients(["other"], leader.urls[0])
     with pytest.raises(UnavailableError, match="cannot confirm the cohort"):
-        await leader.send_upload("client", 1, payload, headers={TICKET_HEADER: ticket})
+        await leader.send_upload("client", 1, payload, headers={TICKET_HEADER: ticket}, is_confirmed=False)
     # A new leader's exchanges have no announcement at first.
     leader.epoch += 1
     with pytest.raises(UnavailableError, match="cannot confirm the cohort"):
         await send_ticket_during_exchanges(leader, payload, ticket)
+    await leader.push_view()
     assert (await leader.send_upload("client", 1, payload)).status == "received"
 
 

@@ -130,13 +130,18 @@ async def wait_for_held_bytes(device: Device) -> bool:
 
 
 def list_uploads(device: Device, round_number: int) -> list[events.UploadStarted]:
-    """Return the requests before the commit. A query of the outcome may follow it."""
+    """Return the requests until the update is complete. Queries for a receipt or the outcome may follow."""
     uploads = []
     for event in device.events:
         if isinstance(event, events.ManifestVerified) and event.manifest.version == round_number:
             break
         if isinstance(event, events.UploadStarted) and event.update.round == round_number:
             uploads.append(event)
+        is_answer = (
+            isinstance(event, events.UploadEnded) and event.update.round == round_number and event.reply
+        )
+        if is_answer and event.reply.offset == event.update.payload.size_bytes:
+            break
     return uploads
 
 
@@ -185,7 +190,7 @@ async def test_failure_case_03_lost_acknowledgement_is_recovered_without_payload
     device.http_type = AnswerLosingClient
     peer.should_hold = lambda update: True
     async with run_devices(device, peer):
-        answer = await device.wait_for_event(events.UploadEnded, lambda event: event.reply is not None)
+        answer = await device.wait_for_event(events.UploadEnded, lambda e: e.reply and not e.reply.message)
         peer.release_update(1)
         await job.verify_completion(device, peer)
     assert (answer.reply.status, answer.sent_bytes) == ("received", 0)

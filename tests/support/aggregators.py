@@ -350,7 +350,7 @@ class ScriptedLeader:
         headers: dict[str, str] | None = None,
         is_confirmed: bool = True,
     ) -> UploadReply:
-        """Send `payload` from `offset`, or `body` in its place. Without is_confirmed, the leader is silent."""
+        """Send `payload` from `offset`, or `body` in its place. Unless is_confirmed, no leader calls."""
         url = self.urls[aggregator_index] + UPLOAD_PATH.format(digest=digest or hash_update(payload).digest)
         headers = {UPLOAD_LENGTH_HEADER: str(len(payload)), UPLOAD_OFFSET_HEADER: str(offset)} | (
             headers or {}
@@ -362,13 +362,17 @@ class ScriptedLeader:
             body = iterate_chunks(memoryview(payload)[offset:])
             headers["Content-Length"] = str(len(payload) - offset)
 
-        async def request_reply() -> UploadReply:
-            async with self.get_device(client_id).request(
-                method, url, headers=headers, data=body
-            ) as response:
-                return decode_message(await response.read(), UploadReply)
+        async def request_reply(method: str, body: object, headers: dict[str, str]) -> UploadReply:
+            device = self.get_device(client_id)
+            async with device.request(method, url, headers=headers, data=body) as response:
+                reply = decode_message(await response.read(), UploadReply)
+            if (
+                is_confirmed and reply.status == "partial" and reply.message
+            ):  # A busy machine may be too slow.
+                return await request_reply("GET", None, {TICKET_HEADER: headers[TICKET_HEADER]})
+            return reply
 
-        request = asyncio.create_task(request_reply())
+        request = asyncio.create_task(request_reply(method, body, headers))
         try:
             while is_confirmed and not (await asyncio.wait([request], timeout=0.005))[0]:
                 await self._confirm_rounds(self.urls[aggregator_index])

@@ -40,6 +40,8 @@ _DECISION_TIMEOUT_SECONDS = 0.75
 _LEADER_TIMEOUT_STALL_TIMEOUTS = 2
 _MIN_LEADER_TIMEOUT_SECONDS = 3.0
 _MAX_SITE_LEADER_TIMEOUT_SECONDS = 10.0
+# The next exchange may have begun before a request, but not the one after it.
+_CONFIRMATION_EXCHANGE_COUNT = 2
 _RETRY_AFTER_SECONDS = 0.25
 _ENDED_JOB_RETRY_RANGE_SECONDS = (0.5, 2.0)
 # Bounds the time for which an announcement blocks the event loop, and with it the downloads.
@@ -78,11 +80,22 @@ class CheckInService:
         replies = self.invitations.jobs.get(job_id)
         return replies is not None and replies.job.state == "running" and self._has_leader()
 
+    async def confirm_round(self, job_id: str, round_number: int) -> bool:
+        """Return whether a leader states in time, after this call, if the round is still open."""
+        counts = self.invitations.confirmation_counts
+        confirmation_count = counts[job_id] + _CONFIRMATION_EXCHANGE_COUNT
+
+        def is_confirmed() -> bool:
+            return counts[job_id] >= confirmation_count or self._state.get_round(job_id, round_number) is None
+
+        timeout_seconds = 0.0 if is_confirmed() else self.get_stall_timeout(job_id) / 2
+        return await self._exchanged.wait_until(is_confirmed, timeout_seconds)
+
     async def authorise_upload(self, ticket_text: str, client_id: str) -> Ticket:
         """Return the terms of the named round. While it is open, only its announced cohort is admitted."""
         ticket, invitations = Ticket.decode(ticket_text, client_id), self.invitations
-        # Cohorts grow. The next exchange may have begun before this request, but not the one after it.
-        confirmation_count = invitations.confirmation_counts[ticket.job_id] + 2
+        # Cohorts grow.
+        confirmation_count = invitations.confirmation_counts[ticket.job_id] + _CONFIRMATION_EXCHANGE_COUNT
 
         def find_replies() -> ReplyBuilder | None:
             replies = invitations.jobs.get(ticket.job_id)

@@ -96,11 +96,27 @@ class UploadService:
                 lambda: not fence.is_frozen(ticket.round), MAX_WAIT_SECONDS
             ):
                 raise UnavailableError(f"round {ticket.round} is being sealed", RETRY_AFTER_SECONDS)
+            # The leader may have closed the round without this aggregator.
+            if reply.status == "received" and not await self._check_ins.confirm_round(
+                ticket.job_id, ticket.round
+            ):
+                reply = self._create_unconfirmed_reply(open_round, ticket)
             if state.get_round(ticket.job_id, ticket.round) is open_round:
                 return reply
         return UploadReply(
             await self._classify_late(catalog, ticket, digest, was_stale),
             state.get_incarnation(ticket.job_id),
+        )
+
+    def _create_unconfirmed_reply(self, open_round: OpenRound, ticket: Ticket) -> UploadReply:
+        """The update stays and can count. Its client asks again, and sends nothing meanwhile."""
+        upload = open_round.uploads.get(ticket.client_id)
+        return UploadReply(
+            "partial",
+            self._state.get_incarnation(ticket.job_id),
+            offset=upload.size_bytes if upload else 0,
+            message=f"no leader has confirmed that round {ticket.round} is open",
+            retry_after_seconds=_QUEUE_RETRY_AFTER_SECONDS,
         )
 
     def _find_catalog(self, ticket: Ticket) -> JobCatalog | None:
