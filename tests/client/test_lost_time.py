@@ -51,3 +51,16 @@ def test_cost_share_lowers_the_norm_and_the_charge():
 
     assert updates[1].norm == pytest.approx(updates[0].norm / 2, abs=1)
     assert updates[1].cost < updates[0].cost / 2
+
+
+@pytest.mark.xfail(strict=True, reason="the suspension counts as the duration of a step")
+@pytest.mark.parametrize("start_seconds", [0.1, 0.47], ids=["trainer_wakes_first", "clock_wakes_first"])
+@use_virtual_clock
+async def test_suspension_is_not_taken_for_a_long_step(tmp_path, start_seconds):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(0.5, 0.5), local_steps=20) as client:
+        trainer.step_seconds, loop = 0.45, asyncio.get_running_loop()
+        loop.call_later(start_seconds, loop.advance_clock, 7.2)
+        first_round, second_round = await client.train_rounds(2)
+
+    assert first_round.step_count >= 20 * first_round.cost_share > 1
+    assert second_round.step_count == 20
