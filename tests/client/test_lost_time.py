@@ -53,7 +53,6 @@ def test_cost_share_lowers_the_norm_and_the_charge():
     assert updates[1].cost < updates[0].cost / 2
 
 
-@pytest.mark.xfail(strict=True, reason="the suspension counts as the duration of a step")
 @pytest.mark.parametrize("start_seconds", [0.1, 0.47], ids=["trainer_wakes_first", "clock_wakes_first"])
 @use_virtual_clock
 async def test_suspension_is_not_taken_for_a_long_step(tmp_path, start_seconds):

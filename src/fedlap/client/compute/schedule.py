@@ -115,7 +115,7 @@ class RoundClock:
         self._plan, self.times = plan, times
         self.start_time = time.monotonic()
         self._progress = StepProgress(should_continue=True, times=times)
-        self._suspended_seconds = 0.0
+        self._suspended_seconds, self._resume_time = 0.0, -math.inf
 
     @property
     def is_mostly_suspended(self) -> bool:
@@ -130,6 +130,13 @@ class RoundClock:
     def step_count(self) -> int:
         return self._progress.step_count
 
+    def is_suspended_since(self, monotonic_time: float) -> bool:
+        """Any thread may call it. One that resumes before the event loop finds the next step overdue."""
+        progress = self._progress
+        delay_seconds = time.monotonic() - self._compute_step_end_time(progress.step_count + 1)
+        is_overdue = progress.should_continue and delay_seconds > _MIN_SUSPENSION_SECONDS
+        return is_overdue or self._resume_time > monotonic_time
+
     async def run_steps(self) -> None:
         plan, step_count = self._plan, 0
         while self._progress.should_continue:
@@ -137,7 +144,9 @@ class RoundClock:
             end_time = self._compute_step_end_time(step_count)
             if step_count:
                 remaining_seconds = self.predict_end_time() - self._compute_step_end_time(step_count - 1)
-                self._suspended_seconds += min(await _measure_suspension_until(end_time), remaining_seconds)
+                if seconds := await _measure_suspension_until(end_time):
+                    self._suspended_seconds += min(seconds, remaining_seconds)
+                    self._resume_time = time.monotonic()
             self._progress = self._progress.add_step(
                 step_count, end_time, plan.step_count, plan.get_stop_time()
             )

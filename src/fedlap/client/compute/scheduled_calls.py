@@ -60,6 +60,7 @@ class ScheduledCalls:
         self._next_probe_time = time.monotonic() + probe_seconds / _MAX_PROBE_TIME_SHARE
         self._real_step_seconds = deque([0.0], maxlen=2)
         """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
+        self._latest_clock: RoundClock
         self._was_suspended = False
         """During the steps of the last round."""
         self._call_count = 0
@@ -106,6 +107,7 @@ class ScheduledCalls:
     ) -> PendingRound:
         """Return at the round's scheduled end. `train` runs as many real steps as fit."""
         clock = RoundClock(plan, self.schedule.compute_round_times(plan, self._submit_probe()))
+        self._latest_clock = clock
         cancel_event, longest_seconds = threading.Event(), self.schedule.steps.longest_step_seconds
         step_seconds = max(clock.times.step_seconds, self.schedule.steps.get_step_seconds(plan.block))
         started_count, last_step_time = 0, 0.0
@@ -113,7 +115,11 @@ class ScheduledCalls:
         def should_continue(step_count: int) -> bool:
             nonlocal started_count, last_step_time
             now, durations = time.monotonic(), self._real_step_seconds
-            durations.append(max(durations.pop(), now - last_step_time) if step_count else 0.0)
+            if step_count == 0:
+                durations.append(0.0)
+            # The last step may end during the next round, whose clock then observes the suspension.
+            elif not any(item.is_suspended_since(last_step_time) for item in (clock, self._latest_clock)):
+                durations[-1] = max(durations[-1], now - last_step_time)
             remaining_seconds, last_step_time = clock.predict_end_time() - now, now
             timeout_seconds = (
                 remaining_seconds + clock.times.overrun_seconds - MARGIN_SECONDS
