@@ -1,6 +1,7 @@
 """One job's spool, seal, load or announcement does not affect another job at the same aggregator."""
 
 import copy
+import functools
 
 import numpy as np
 import pytest
@@ -129,3 +130,38 @@ async def test_poll_is_woken_only_by_its_own_job_and_follows_a_move(leader):
 def test_large_job_gets_only_the_spool_that_smaller_ones_do_not_need(limit_bytes, expected_bytes):
     shares = divide_spool(limit_bytes, {"large": 1000, "small": 10, "medium": 100})
     assert [shares[key] for key in ("small", "medium", "large")] == expected_bytes
+
+
+@pytest.mark.xfail(strict=True, reason="G5")
+@pytest.mark.parametrize("is_paused", [True, False])
+async def test_job_that_is_paused_or_gets_no_uploads_leaves_its_quota_to_others(
+    tmp_path, monkeypatch, is_paused
+):
+    async def has_whole_spool():
+        jobs = (await leader.get_status(leader.urls[0])).jobs
+        return jobs["job-1"].spool_limit_bytes == SPOOL_LIMIT_BYTES
+
+    async with run_aggregators(tmp_path, spool_limit_bytes=SPOOL_LIMIT_BYTES) as leader:
+        await leader.start_job()
+        await start_second_job(leader)
+        await leader.assign_clients(["client-0"], leader.urls[0])
+        if not is_paused:
+            monkeypatch.setattr("fedlap.aggregator.upload.quota.IDLE_SECONDS", 0.0, raising=False)
+            await exchange_reports(leader, rounds=(AnnouncedRound(1, ("client-0",), 600.0),))
+        await exchange_reports(leader, job_id="job-2", state="idle" if is_paused else "running", rounds=())
+        await wait_until(has_whole_spool, 10)
+
+
+@pytest.mark.xfail(strict=True, reason="G5")
+async def test_jobs_take_turns_on_a_spool_for_one_update(tmp_path):
+    async def send_upload(item):
+        try:
+            return await item.send_upload("client", 1, item.create_payload(1, 0))
+        except UnavailableError:
+            return None
+
+    async with run_aggregators(tmp_path, spool_limit_bytes=SPOOL_LIMIT_BYTES * 9 // 20) as leader:
+        await leader.start_job()
+        for item in (leader, await start_second_job(leader)):
+            await wait_until(functools.partial(send_upload, item), 10)
+            await item.seal_round(1)

@@ -3,11 +3,17 @@
 import asyncio
 import itertools
 from dataclasses import replace
+from unittest import mock
 
 import pytest
+from msgspec import structs
 
 from fedlap import failpoints
+from fedlap.aggregator.disk_probe import DiskProbe
+from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.links.prober import Prober
+from fedlap.operations.cluster.drain import drain_aggregator
 from fedlap.protocol.eligibility import AttributeRange
 from tests.deterministic import faults
 from tests.deterministic.clients import VirtualTimeLearner
@@ -165,3 +171,91 @@ def test_a_job_gets_its_only_eligible_clients_from_one_that_can_use_any():
     first_time, *_, last_time = list_commit_times(cluster, OTHER_ID)
     assert not cluster.checker.violations
     assert any(first_time < time < last_time for time in list_commit_times(cluster))
+
+
+@pytest.mark.xfail(strict=True, reason="G5")
+def test_drain_waits_for_a_running_job_beside_a_paused_one_but_not_for_a_starved_one():
+    async def drain_holder(cluster, lines):
+        await cluster.wait_for_version(cluster.checker.get_announced_version() + 1)
+        _, resumed = await cluster.wait_for_step("seal.started")
+        node_id = max((await cluster.diagnose()).aggregators, key=lambda item: item.held_update_count).node_id
+        command = cluster.run_as_operator(drain_aggregator(cluster.operator, node_id, lines.append))
+        await asyncio.sleep(1)
+        resumed.set()
+        await asyncio.wait_for(command, 120)
+        await cluster.run_as_operator(cluster.operator.drain_aggregator(node_id, is_draining=False))
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.start_concurrent_job(OTHER_ID, priority=0.01)
+        await control_job(cluster, OTHER_ID, "pause")
+        await drain_holder(cluster, lines := [])
+        assert "holds no updates" in lines[-1]
+
+        await cluster.kill_host(cluster.list_hosts("client")[0])
+        await asyncio.sleep(60)
+        node_id = max((await cluster.diagnose()).aggregators, key=lambda item: item.held_update_count).node_id
+        await asyncio.wait_for(
+            cluster.run_as_operator(drain_aggregator(cluster.operator, node_id, lines.append)), 120
+        )
+        assert f"{JOB_ID} lacks clients" in lines[-1]
+
+    assert not run_simulation(
+        run_schedule, 0, replace(TWO_JOBS, rounds=50, client_count=2, other_jobs=())
+    ).checker.violations
+
+
+@pytest.mark.xfail(strict=True, reason="G5")
+def test_probe_has_the_size_of_the_jobs_that_set_its_timeout(monkeypatch):
+    sizes, get_progress, probe_links = [], OpenRound.get_progress, Prober.probe_links
+
+    def enlarge_sums(open_round, *arguments):
+        progress = get_progress(open_round, *arguments)
+        return (
+            structs.replace(progress, sum_size_bytes=10**7) if open_round.job.job_id == OTHER_ID else progress
+        )
+
+    def record_size(prober, request, *arguments):
+        sizes.append(request.size_bytes)
+        return probe_links(prober, request, *arguments)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1, job_id=OTHER_ID)
+        await control_job(cluster, OTHER_ID, "pause")
+        await cluster.wait_for_version(2)
+        monkeypatch.setattr(OpenRound, "get_progress", enlarge_sums)
+        monkeypatch.setattr(Prober, "probe_links", record_size)
+        async with faults.cut(cluster, [cluster.find_leader()], cluster.list_hosts("key-holder")):
+            await cluster.wait_until(lambda: any(sizes), 60)
+
+    run_simulation(run_schedule, 0, TWO_JOBS)
+    assert 0 < max(sizes) < 10**6
+
+
+@pytest.mark.xfail(strict=True, reason="G5")
+def test_aggregator_with_a_hung_disk_gets_no_new_uploads(monkeypatch):
+    async def hang_or_write(probe, executor):
+        if "aggregator-1" not in str(probe._directory):
+            return await probe_disk(probe, executor)
+        with mock.patch.object(asyncio.get_running_loop(), "run_in_executor", lambda *_: asyncio.Future()):
+            task = asyncio.ensure_future(probe_disk(probe, executor))
+            await asyncio.sleep(0)
+        await task
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        held_counts = set()
+        while cluster.checker.get_announced_version() < 6:
+            await asyncio.sleep(0.2)
+            held_counts |= {
+                (item.node_id, item.held_update_count) for item in (await cluster.diagnose()).aggregators
+            }
+        assert {node_id for node_id, count in held_counts if count} == {"aggregator-2"}
+
+    probe_disk = DiskProbe._probe_disk
+    monkeypatch.setattr(DiskProbe, "_probe_disk", hang_or_write)
+    run_simulation(
+        run_schedule, 0, Settings(is_masked=True, client_count=8, clients_per_round=8, aggregator_count=2)
+    )
