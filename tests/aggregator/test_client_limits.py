@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 
-import pytest
-
 from fedlap.aggregator.download import cache, service
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import UnavailableError
@@ -63,13 +61,13 @@ async def test_slow_downloads_pin_a_bounded_part_of_the_disk(leader, monkeypatch
     assert await leader.download_path(REVISION_PATH.format(digest=digest, source="stripes-9"), "greedy")
 
 
-@pytest.mark.xfail(strict=True, reason="G5")
 async def test_queries_of_old_rounds_are_charged_and_decode_each_list_once(leader, monkeypatch):
     charges = []
     monkeypatch.setattr(
         request_pacer.RequestPacer, "charge_reply", lambda *arguments: charges.append(arguments[1])
     )
     await commit_rounds(leader, 12)
+    await leader.assign_clients(["reader"], leader.urls[0])
     for round_number in [*range(1, 13)] * 3:
         headers = {"Fedlap-Ticket": leader.create_ticket(round_number, "reader")}
         await leader.send_upload("reader", round_number, b"", method="GET", headers=headers)

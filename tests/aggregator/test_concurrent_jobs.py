@@ -132,7 +132,6 @@ def test_large_job_gets_only_the_spool_that_smaller_ones_do_not_need(limit_bytes
     assert [shares[key] for key in ("small", "medium", "large")] == expected_bytes
 
 
-@pytest.mark.xfail(strict=True, reason="G5")
 @pytest.mark.parametrize("is_paused", [True, False])
 async def test_job_that_is_paused_or_gets_no_uploads_leaves_its_quota_to_others(
     tmp_path, monkeypatch, is_paused
@@ -146,13 +145,12 @@ async def test_job_that_is_paused_or_gets_no_uploads_leaves_its_quota_to_others(
         await start_second_job(leader)
         await leader.assign_clients(["client-0"], leader.urls[0])
         if not is_paused:
-            monkeypatch.setattr("fedlap.aggregator.upload.quota.IDLE_SECONDS", 0.0, raising=False)
+            monkeypatch.setattr("fedlap.aggregator.upload.quota.IDLE_SECONDS", 0.0)
             await exchange_reports(leader, rounds=(AnnouncedRound(1, ("client-0",), 600.0),))
         await exchange_reports(leader, job_id="job-2", state="idle" if is_paused else "running", rounds=())
         await wait_until(has_whole_spool, 10)
 
 
-@pytest.mark.xfail(strict=True, reason="G5")
 async def test_jobs_take_turns_on_a_spool_for_one_update(tmp_path):
     async def send_upload(item):
         try:

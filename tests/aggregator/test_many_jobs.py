@@ -20,8 +20,6 @@ from tests.aggregator.test_concurrent_jobs import start_second_job
 from tests.aggregator.test_downloads import commit_rounds
 from tests.support.cluster import wait_until
 
-pytestmark = pytest.mark.xfail(strict=True, reason="G4")
-
 
 async def end_jobs(leader, job_count):
     """Return the path of each ended job's descriptor. Only the last ended job stays in the view."""

@@ -173,7 +173,6 @@ def test_a_job_gets_its_only_eligible_clients_from_one_that_can_use_any():
     assert any(first_time < time < last_time for time in list_commit_times(cluster))
 
 
-@pytest.mark.xfail(strict=True, reason="G5")
 def test_drain_waits_for_a_running_job_beside_a_paused_one_but_not_for_a_starved_one():
     async def drain_holder(cluster, lines):
         await cluster.wait_for_version(cluster.checker.get_announced_version() + 1)
@@ -205,7 +204,6 @@ def test_drain_waits_for_a_running_job_beside_a_paused_one_but_not_for_a_starved
     ).checker.violations
 
 
-@pytest.mark.xfail(strict=True, reason="G5")
 def test_probe_has_the_size_of_the_jobs_that_set_its_timeout(monkeypatch):
     sizes, get_progress, probe_links = [], OpenRound.get_progress, Prober.probe_links
 
@@ -233,7 +231,6 @@ def test_probe_has_the_size_of_the_jobs_that_set_its_timeout(monkeypatch):
     assert 0 < max(sizes) < 10**6
 
 
-@pytest.mark.xfail(strict=True, reason="G5")
 def test_aggregator_with_a_hung_disk_gets_no_new_uploads(monkeypatch):
     async def hang_or_write(probe, executor):
         if "aggregator-1" not in str(probe._directory):

@@ -142,6 +142,7 @@ class CoordinatorClient:
     async def _fetch_blob(
         self, digest: str, fetch: Callable[[str, aiohttp.ClientTimeout], Awaitable[ResultT]]
     ) -> ResultT:
+        is_denied = False
         for stall_seconds in _STALL_TIMEOUTS_SECONDS:
             timeout = aiohttp.ClientTimeout(connect=stall_seconds, sock_read=stall_seconds)
             for node_id in list(self._urls):
@@ -149,12 +150,14 @@ class CoordinatorClient:
                     result = await fetch(self._urls[node_id] + NODE_BLOB_PATH.format(digest=digest), timeout)
                 except FedlapError as error:
                     logger.info("blob fetch failed", extra={"peer": node_id, "error": str(error)})
+                    is_denied |= isinstance(error, NotFoundError)
                 else:
                     self.prefer_coordinator(node_id)
                     self._fetch_failure = None
                     return result
         message = f"no coordinator delivered blob {digest}"
-        self._fetch_failure = message, time.monotonic()
+        if not is_denied:  # Otherwise the requests get through, and its job may have expired.
+            self._fetch_failure = message, time.monotonic()
         raise UnavailableError(message)
 
     async def _send_registration(

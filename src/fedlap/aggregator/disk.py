@@ -94,7 +94,7 @@ def _list_update_sizes(session: JobSession) -> list[int]:
 
 def _find_storage_problem(session: JobSession, cache: FileCache, max_spool_bytes: int) -> str | None:
     """Return why the oldest round can get no further update here, even if all other uploads are dropped."""
-    spool, limit_bytes = session.quota.spool, session.quota.limit_bytes
+    spool, limit_bytes = session.quota.spool, session.quota.planned_bytes
     oldest_round = session.get_oldest_round()
     start_time = time.monotonic() - _FAILURE_REPORT_SECONDS
     refused_bytes, refused_at = oldest_round.last_refusal

@@ -13,6 +13,7 @@ class DiskProbe:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.problem: str | None = None
+        self.is_hung = False
 
     async def run(self) -> None:
         # A thread of its own, so that a busy pool is not taken for a hung disk.
@@ -30,8 +31,9 @@ class DiskProbe:
         stall_seconds = 0.0
         while not (await asyncio.wait([write], timeout=_INTERVAL_SECONDS))[0]:
             if (stall_seconds := stall_seconds + _INTERVAL_SECONDS) >= _MAX_STALL_SECONDS:
+                self.is_hung = True
                 self.problem = f"a write to its disk has hung for {stall_seconds:.0f} s"
-        self.problem = write.result()
+        self.problem, self.is_hung = write.result(), False
 
     def _write_file(self) -> str | None:
         """Write as the spool does. An fsync would wait for the uploads' dirty pages."""

@@ -88,11 +88,16 @@ class ExchangeService:
                     open_round.drop_duplicates(merge.duplicate_ids)
                     open_round.request_merge(merge.client_ids)
             job_reports, first_contacts, idle_count = self._check_ins.exchange_reports(message, received_at)
+            for job_id, replies in self._check_ins.invitations.jobs.items():
+                if session := self._state.sessions.get(job_id):
+                    session.quota.is_running = replies.job.state == "running"
+                    session.quota.record_need(replies.get_last_deadline())
             sample = self._check_ins.fleet_sample
             snapshot = sample.create_snapshot(time.monotonic()) if message.needs_fleet_snapshot else None
             status = replace(
                 self._state.get_status(message.cursors),
                 disk_problem=self._disk.problem or self._state.spool.find_damage_problem(),
+                is_disk_hung=self._disk.is_hung,
                 coordinator_problem=self._coordinators.find_problem(),
                 grant_refusal=self._key_holders.grant_refusal,
                 key_holder_problem=self._key_holders.problem,

@@ -62,7 +62,9 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         cache = await asyncio.to_thread(FileCache, node.config.data_directory / "cache")
         stack.callback(cache.close)
         metrics = AggregatorMetrics(node.metrics, state, cache)
-        downloads = DownloadService(state, cache, RevisionBuilder(cache, coordinators), metrics)
+        builder = RevisionBuilder(cache, coordinators)
+        stack.callback(builder.close)
+        downloads = DownloadService(state, cache, builder, metrics)
         sample_file = await asyncio.to_thread(SampleFile, node.config.data_directory)
         check_ins = CheckInService(state, sample_file.sample)
         workers = WorkerPool(node, check_ins, metrics)
@@ -91,7 +93,7 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         address = AggregatorAddress(
             node.config.node_id, node.config.url, state.incarnation, site=node.config.site
         )
-        async with serve_routes(node, routes, lambda: state.view is not None, workers.divert_socket):
+        async with serve_routes(node, routes, lambda: state.is_ready, workers.divert_socket):
             await run_until_first_exit(
                 exchanges.wait_for_other_lineage(),
                 exchanges.delete_unclaimed_updates(),

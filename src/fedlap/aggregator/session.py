@@ -132,7 +132,7 @@ class JobSession:
         for number in self.rounds.keys() - set(open_rounds):
             self._round_tasks.pop(number).cancel()
             self.rounds.pop(number).close()
-            self.storage_problem = None
+            self.storage_problem, self.quota.queued_at = None, time.monotonic()
         for number in set(open_rounds) - self.rounds.keys():
             assert catalog is not None
             open_round = self.rounds[number] = OpenRound(

@@ -13,20 +13,20 @@ from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.load import LoadMeter
 from fedlap.aggregator.session import JobSession, SessionContext
 from fedlap.aggregator.upload.queue import UploadQueue
-from fedlap.aggregator.upload.quota import divide_spool, estimate_upload_count
+from fedlap.aggregator.upload.quota import SpoolClaim, assign_quotas, estimate_upload_count
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import Spool
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import Log, LogLoader, LogSet
-from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobProgress
+from fedlap.protocol.node_messages import AggregatorStatus, ClusterView, JobProgress, JobView
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.tls.transfers import FileTransmission
 
 VIEW_WAIT_SECONDS = 2.0
 """The leader informs clients and aggregators at once, so a request may precede the view that it needs."""
-MAX_LOOKED_UP_JOB_COUNT = 8
-"""Bounds the memory that clients can fill by naming ended jobs."""
+MAX_LOOKED_UP_JOB_COUNT = 128
+"""Bounds the memory of ended jobs. It is twice the jobs that can end at once."""
 
 # The longest time for which one job's load delays the exchange of the others.
 _LOAD_WAIT_SECONDS = 0.2
@@ -43,6 +43,8 @@ class AggregatorState:
         self.incarnation = secrets.token_hex(8)
         self.is_stopping = False
         """The process exits once it holds no upload."""
+        self.is_ready = False
+        """It has loaded the jobs of a view, or failed to."""
         self.lineage_id: str | None = None
         """That of the first leader to make contact. All other state belongs to it."""
         self.view: ClusterView | None = None
@@ -81,7 +83,11 @@ class AggregatorState:
         return [item for session in self.sessions.values() for item in session.rounds.values()]
 
     def list_catalogs(self) -> list[JobCatalog]:
-        return [session.catalog for session in self.sessions.values() if session.catalog]
+        """Omit a job that has just left the view, until the leader says that it has not expired."""
+        unconfirmed_ids = self._lookups.keys() - self._lookup_times.keys() - self._viewed_job_ids
+        return [
+            item.catalog for key, item in self.sessions.items() if item.catalog and key not in unconfirmed_ids
+        ]
 
     def list_viewed_catalogs(self) -> list[JobCatalog]:
         return [catalog for catalog in self.list_catalogs() if catalog.job.job_id in self._viewed_job_ids]
@@ -91,6 +97,15 @@ class AggregatorState:
 
     def is_job_open(self, job_id: str) -> bool:
         return job_id in self._viewed_job_ids and not self.has_job_ended(job_id)
+
+    def is_job_loading(self, job_id: str) -> bool:
+        """Return False once the load has failed for so long that the job's clients should join others."""
+        session = self.sessions.get(job_id)
+        return bool(
+            session
+            and session.is_loading
+            and time.monotonic() <= session.failing_since + _MAX_FAILING_SECONDS
+        )
 
     def get_status(self, cursors: Mapping[str, Mapping[int, int]]) -> AggregatorStatus:
         jobs = {}
@@ -105,8 +120,9 @@ class AggregatorState:
                     rounds,
                     session.storage_problem,
                     session.can_merge_updates,
-                    session.quota.limit_bytes,
+                    session.quota.planned_bytes,
                     session.incarnation,
+                    session.quota.reserved_bytes,
                 )
         return AggregatorStatus(
             self.incarnation,
@@ -120,17 +136,17 @@ class AggregatorState:
 
     def update_quotas(self) -> None:
         """A job's demand is one round: without that space it loses stripes, and without more only time."""
-        demands = {
-            job_id: max(
-                estimate_upload_count(item.job.spec.clients_per_round, self.aggregator_count)
-                * item.max_update_size_bytes
-                for item in rounds
+        claims = {
+            session.quota: SpoolClaim(
+                estimate_upload_count(rounds[0].job.spec.clients_per_round, self.aggregator_count)
+                * max(item.max_update_size_bytes for item in rounds),
+                max(max(item.min_update_size_bytes, item.last_refusal[0]) for item in rounds),
+                any(item.transfers for item in rounds),
             )
-            for job_id, session in self.sessions.items()
-            if (rounds := session.rounds.values())
+            for session in self.sessions.values()
+            if (rounds := list(session.rounds.values()))
         }
-        for job_id, limit_bytes in divide_spool(self.spool.limit_bytes, demands).items():
-            self.sessions[job_id].quota.limit_bytes = limit_bytes
+        assign_quotas(self.spool.limit_bytes, claims)
 
     async def apply_view(self, view: ClusterView) -> None:
         """Start the loads that `view` needs, and wait for them unless that delays another job.
@@ -141,9 +157,14 @@ class AggregatorState:
             await asyncio.gather(asyncio.shield(self._log_task), return_exceptions=True)
         self._log_task = asyncio.create_task(self._logs.load_log(view.ended_job_ids, str))
         self._ended_job_ids.follow_log(await asyncio.shield(self._log_task))
-        for job_id in self._viewed_job_ids - view.jobs.keys():
-            self._close_session(job_id)
-        self._viewed_job_ids, changed_sessions = set(view.jobs), []
+        removed_ids, self._viewed_job_ids = self._viewed_job_ids - view.jobs.keys(), set(view.jobs)
+        for job_id in sorted(removed_ids):
+            self._lookup_times.pop(job_id, None)
+            if (catalog := self.get_catalog(job_id)) and catalog.is_complete:
+                self.request_lookup(job_id)  # Its clients may still download the final version.
+            else:
+                self._close_session(job_id)
+        changed_sessions = []
         for job_id, job in view.jobs.items():
             session = self._open_session(job_id)
             session.fence.observe_epoch(view.epoch)
@@ -160,15 +181,15 @@ class AggregatorState:
                 raise UnavailableError(str(sessions[0].load_error))
             await self.changed.wait_for_change()
         self.view = view
-        self.changed.notify()
+        self._record_change()
 
     async def load_ended_catalog(self, job_id: str) -> JobCatalog | None:
         """Return None if the job has expired or is unreadable. Raise UnavailableError while it loads."""
 
         def has_result() -> bool:
-            if (session := self.sessions.get(job_id)) is None:
-                return job_id in self._lookup_times
-            return not session.is_loading or time.monotonic() > session.failing_since + _MAX_FAILING_SECONDS
+            if job_id in self._viewed_job_ids or job_id in self._lookup_times:
+                return not self.is_job_loading(job_id)
+            return job_id in self.sessions and job_id not in self._lookups
 
         self.request_lookup(job_id)
         if not await self.changed.wait_until(has_result, VIEW_WAIT_SECONDS):
@@ -182,6 +203,8 @@ class AggregatorState:
             return
         if job_id in self.sessions:
             self.sessions[job_id] = self.sessions.pop(job_id)
+        elif sum(map(self._is_lookup_pending, {*self.sessions, *self._lookups})) >= MAX_LOOKED_UP_JOB_COUNT:
+            return
         if time.monotonic() >= self._lookup_times.get(job_id, -math.inf) + _LOOKUP_INTERVAL_SECONDS:
             self._lookups[job_id] = self._start_task(self._look_up_job(job_id))
 
@@ -200,9 +223,17 @@ class AggregatorState:
             job = await self._context.coordinators.fetch_ended_job(job_id)
         except UnavailableError as error:
             logger.info("the lookup of job %s failed: %s", job_id, error)
-            return
+        else:
+            self._record_lookup(job_id, job)
         finally:
             del self._lookups[job_id]
+        ended_ids = [key for key in self.sessions if key not in self._viewed_job_ids]
+        loaded_ids = [key for key in ended_ids if not self._is_lookup_pending(key)]
+        for key in loaded_ids[: max(len(ended_ids) - MAX_LOOKED_UP_JOB_COUNT, 0)]:
+            self._close_session(key)
+        self.changed.notify()
+
+    def _record_lookup(self, job_id: str, job: JobView | None) -> None:
         if job_id in self._viewed_job_ids:
             return
         if job is not None:
@@ -210,11 +241,9 @@ class AggregatorState:
         elif job_id in self.sessions:
             self._close_session(job_id)
         self._lookup_times[job_id] = time.monotonic()
-        for key in [key for key in self.sessions if key not in self._viewed_job_ids][
-            :-MAX_LOOKED_UP_JOB_COUNT
-        ]:
-            self._close_session(key)
-        self.changed.notify()
+
+    def _is_lookup_pending(self, job_id: str) -> bool:
+        return job_id not in self._viewed_job_ids and (job_id in self._lookups or self.is_job_loading(job_id))
 
     def _open_session(self, job_id: str) -> JobSession:
         if job_id not in self.sessions:
@@ -229,6 +258,7 @@ class AggregatorState:
         self._lookup_times.pop(job_id, None)
 
     def _record_change(self) -> None:
+        self.is_ready |= self.view is not None and not any(map(self.is_job_loading, self._viewed_job_ids))
         self.update_quotas()
         self.changed.notify()
 

@@ -241,6 +241,8 @@ class Leader:
     def _update_timeouts(self) -> None:
         runners = self._supervisor.list_active_runners() or self._supervisor.runners.values()
         tables = [runner.scheduler.invitations for runner in runners]
+        measured_ids = {runner.job_id for runner in runners if runner.scheduler.invitations.period_seconds}
+        self.pool.timed_job_ids = measured_ids or {runner.job_id for runner in runners}
         self.pool.timeout_seconds, self._leadership.timeout_seconds = compute_failure_timeouts(
             self._node.config.failure_timeout_seconds,
             [table.period_seconds for table in tables if table.period_seconds],

@@ -81,6 +81,7 @@ class JobProgress(Message, frozen=True):
     """The job's quota. 0 is AggregatorStatus.spool_limit_bytes."""
     incarnation: str | None = None
     """Replaces the aggregator's for this job, and changes whenever updates of the job are dropped."""
+    spool_bytes: int = 0
 
 
 class AggregatorStatus(Message, frozen=True):
@@ -104,6 +105,7 @@ class AggregatorStatus(Message, frozen=True):
     """Why no key holder answers it."""
     unix_seconds: float | None = None
     """The aggregator's clock."""
+    is_disk_hung: bool = False
 
     def get_incarnation(self, job_id: str) -> str:
         return (job_id in self.jobs and self.jobs[job_id].incarnation) or self.incarnation

@@ -281,6 +281,8 @@ class AggregatorHealth(msgspec.Struct, frozen=True, kw_only=True):
     is_live: bool
     is_draining: bool
     held_update_count: int
+    held_job_ids: tuple[str, ...] = ()
+    """The jobs of which it holds complete or incomplete uploads."""
     """Updates of open rounds. A draining aggregator can stop once this is 0."""
     spool_bytes: int
     eviction_reason: str | None = None

@@ -149,6 +149,8 @@ class CheckInService:
     async def answer_check_in(self, client_id: str, token_id: str, request: CheckIn) -> CheckInReply:
         await self._exchanged.wait_until(lambda: self.invitations.announcement, _DECISION_TIMEOUT_SECONDS)
         self._require_announcement()
+        if (job_id := request.job_id or "") not in self.invitations.jobs and self._is_entry_awaited(job_id):
+            raise UnavailableError(f"this aggregator is loading job {job_id}", _RETRY_AFTER_SECONDS)
         if reply := await self._create_ended_job_reply(client_id, request):
             self._sample_client(self.invitations.jobs.get(request.job_id or ""), client_id, token_id, request)
             return reply
@@ -192,6 +194,13 @@ class CheckInService:
             tuple(reports.get(None, ())),
             self._idle_clients.count_waiting_clients(now),
         )
+
+    def _is_entry_awaited(self, job_id: str) -> bool:
+        """Without the job's entry, its members cannot be told from other clients."""
+        if not self._state.is_job_open(job_id):
+            return False
+        is_unadopted = job_id in self.invitations.unadopted_job_ids and self._state.get_catalog(job_id)
+        return self._state.is_job_loading(job_id) or bool(is_unadopted)
 
     def _record_contact(self, contact: ClientContact) -> None:
         if self.fleet_sample.record_contact(contact, time.monotonic()):

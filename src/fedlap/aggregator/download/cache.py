@@ -8,7 +8,7 @@ import itertools
 import logging
 import shutil
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -64,26 +64,36 @@ class FileCache:
     def has_entry(self, key: str) -> bool:
         return key in self._entries
 
-    def is_producing(self, key: str) -> bool:
-        return key in self._productions
+    async def has_intact_entry(self, key: str) -> bool:
+        """Verify the file first, if that is due."""
+        if key in self._entries and time.monotonic() >= self._verified_until[key]:
+            if key not in self._verifications:
+                self._verifications[key] = asyncio.create_task(self._verify_entry(key))
+            await asyncio.wait([self._verifications[key]], timeout=_VERIFICATION_WAIT_SECONDS)
+        return key in self._entries
 
-    @contextlib.asynccontextmanager
-    async def open_entry(self, key: str, produce: Producer) -> AsyncIterator[CacheEntry]:
-        """Yield the entry of `key`. A damaged file is produced again. That outlives its cancelled callers."""
+    def use_entry(self, key: str) -> CacheEntry:
+        entry = self._entries[key] = self._entries.pop(key)
+        return entry
+
+    @contextlib.contextmanager
+    def retain_entry(self, key: str) -> Iterator[None]:
+        """Keep the present or future file of `key` from being evicted."""
         self._user_counts[key] += 1
         try:
-            if key in self._entries and time.monotonic() >= self._verified_until[key]:
-                if key not in self._verifications:
-                    self._verifications[key] = asyncio.create_task(self._verify_entry(key))
-                await asyncio.wait([self._verifications[key]], timeout=_VERIFICATION_WAIT_SECONDS)
-            while key not in self._entries:
-                await asyncio.shield(self.start_production(key, produce))
-            entry = self._entries[key] = self._entries.pop(key)
-            yield entry
+            yield
         finally:
             self._user_counts[key] -= 1
             if not self._user_counts[key]:
                 del self._user_counts[key]
+
+    @contextlib.asynccontextmanager
+    async def open_entry(self, key: str, produce: Producer) -> AsyncIterator[CacheEntry]:
+        """Yield the entry of `key`. A damaged file is produced again. That outlives its cancelled callers."""
+        with self.retain_entry(key):
+            while not await self.has_intact_entry(key):
+                await asyncio.shield(self.start_production(key, produce))
+            yield self.use_entry(key)
 
     def start_production(self, key: str, produce: Producer) -> "asyncio.Task[None]":
         if key not in self._productions:

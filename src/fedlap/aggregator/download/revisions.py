@@ -32,6 +32,11 @@ class RevisionBuilder:
         self._build_slots = asyncio.Semaphore(_MAX_RUNNING_BUILDS)
         self._builds: dict[str, asyncio.Task[None]] = {}
         """The unfinished build of each client. It outlives the request that started it."""
+        self._builds_by_key: dict[str, asyncio.Task[None]] = {}
+
+    def close(self) -> None:
+        for task in self._builds.values():
+            task.cancel()
 
     def open_blob(self, digest: str) -> Entry:
         return self._cache.open_entry(digest, functools.partial(self._download_blob, digest))
@@ -68,20 +73,31 @@ class RevisionBuilder:
 
     @contextlib.asynccontextmanager
     async def _open_build(self, key: str, build: Producer, client_id: str) -> AsyncIterator[CacheEntry]:
-        async def build_in_slot() -> str:
+        async def build_in_slot() -> None:
+            # Only a build with a slot counts as a production, because others may wait for it as their input.
             async with self._build_slots:
-                return await build()
+                if not self._cache.has_entry(key):
+                    await asyncio.shield(self._cache.start_production(key, build))
 
-        while not (self._cache.has_entry(key) or self._cache.is_producing(key)):
-            if (task := self._builds.get(client_id)) is not None:
-                await asyncio.wait([task])
-            elif len(self._builds) >= _MAX_PENDING_BUILDS:
-                raise UnavailableError(f"{_MAX_PENDING_BUILDS} revisions are waiting to be built", 1.0)
-            else:
-                task = self._builds[client_id] = self._cache.start_production(key, build_in_slot)
-                task.add_done_callback(lambda _: self._builds.pop(client_id))
-        async with self._cache.open_entry(key, build_in_slot) as entry:
-            yield entry
+        def end_build(task: asyncio.Task[None]) -> None:
+            del self._builds[client_id], self._builds_by_key[key]
+            if not task.cancelled():
+                task.exception()  # Marks a failure as retrieved when no caller is left.
+
+        with self._cache.retain_entry(key):
+            while not await self._cache.has_intact_entry(key):
+                if (task := self._builds_by_key.get(key)) is not None:
+                    await asyncio.shield(task)
+                elif (task := self._builds.get(client_id)) is not None:
+                    await asyncio.wait([task])
+                elif len(self._builds) >= _MAX_PENDING_BUILDS:
+                    raise UnavailableError(f"{_MAX_PENDING_BUILDS} revisions are waiting to be built", 1.0)
+                else:
+                    task = asyncio.create_task(build_in_slot())
+                    self._builds[client_id] = self._builds_by_key[key] = task
+                    task.add_done_callback(end_build)
+                    await asyncio.shield(task)
+            yield self._cache.use_entry(key)
 
     async def _download_blob(self, digest: str) -> str:
         await self._coordinators.download_blob(digest, self._cache.store)

@@ -107,7 +107,12 @@ class DownloadService:
         digest, source_name = request.match_info["digest"], request.match_info["source"]
         digests = {digest} if source_name == "raw" or source_name in _STRIPE_COUNTS else {digest, source_name}
         async with self._admit_request(request) as client_id:
-            catalog = await self._find_catalog(lambda item: digests <= item.revisions.keys())
+            # An evaluation would encode a jump between its two versions otherwise than their own job.
+            catalog = await self._find_catalog(
+                lambda item: (
+                    digests <= item.revisions.keys() and not (len(digests) > 1 and item.job.comparison)
+                )
+            )
             if catalog is None:
                 raise NotFoundError(f"there is no revision {request.path[:200]}")
             target, source = catalog.revisions[digest], catalog.revisions.get(source_name)

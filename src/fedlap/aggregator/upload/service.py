@@ -32,6 +32,7 @@ from fedlap.protocol.device_messages import (
     UploadStatus,
 )
 from fedlap.protocol.errors import FedlapError, ForbiddenError, InvalidInputError, UnavailableError
+from fedlap.transport.access import PACER_KEY
 from fedlap.transport.request_body import receive_body
 from fedlap.transport.server import create_response, get_identity
 
@@ -104,7 +105,7 @@ class UploadService:
             if state.get_round(ticket.job_id, ticket.round) is open_round:
                 return reply
         return UploadReply(
-            await self._classify_late(catalog, ticket, digest, was_stale),
+            await self._classify_late(request, catalog, ticket, digest, was_stale),
             state.get_incarnation(ticket.job_id),
         )
 
@@ -132,11 +133,14 @@ class UploadService:
         return UnavailableError(f"round {ticket.round} is not open here yet", RETRY_AFTER_SECONDS)
 
     async def _classify_late(
-        self, catalog: JobCatalog, ticket: Ticket, digest: str, was_stale: bool
+        self, request: web.Request, catalog: JobCatalog, ticket: Ticket, digest: str, was_stale: bool
     ) -> UploadStatus:
         if ticket.round <= catalog.chain.latest_version:
             list_digest = catalog.chain.manifests[ticket.round].contributors_digest
-            if list_digest and await self._contributors.is_counted(list_digest, ticket.client_id, digest):
+            charge_bytes = functools.partial(request.app[PACER_KEY].charge_reply, ticket.client_id)
+            if list_digest and await self._contributors.is_counted(
+                list_digest, ticket.client_id, digest, charge_bytes
+            ):
                 return "counted"
         elif not catalog.has_outcome(ticket.round):
             raise self._create_unknown_outcome_error(ticket)

@@ -50,6 +50,10 @@ class LiveAggregator:
     def check_delay_seconds(self) -> float:
         return max((progress.check_delay_seconds for progress in self.status.rounds), default=0.0)
 
+    def list_held_job_ids(self) -> tuple[str, ...]:
+        delivered_ids = {job_id for (job_id, _), client_ids in self.arrivals.items() if client_ids}
+        return tuple(key for key, job in self.status.jobs.items() if job.spool_bytes or key in delivered_ids)
+
     def estimate_unix_seconds(self) -> float | None:
         return self.status.unix_seconds and self.status.unix_seconds + time.monotonic() - self.answered_at
 
@@ -98,6 +102,8 @@ class AggregatorPool:
         """When any aggregator last answered."""
         self.timeout_seconds = UNMEASURED_SECONDS
         """The cluster's failure timeout."""
+        self.timed_job_ids: set[str] = set()
+        """The jobs whose periods have set it."""
         self.progress_count = 0
         """Increases whenever the deliveries or the live aggregators may have changed."""
         self.changed = ChangeSignal()
@@ -120,6 +126,11 @@ class AggregatorPool:
 
     @property
     def draining_ids(self) -> set[str]:
+        """The aggregators to which clients send new uploads last."""
+        return self._leaving_ids | {key for key, item in self.connected.items() if item.status.is_disk_hung}
+
+    @property
+    def _leaving_ids(self) -> set[str]:
         stopping_ids = {node_id for node_id, item in self.connected.items() if item.status.is_stopping}
         return stopping_ids.union(self._store.state.draining_node_ids)
 
@@ -177,7 +188,7 @@ class AggregatorPool:
         return tuple(
             self._get_health(node_id, url)
             for node_id, url in sorted(urls.items())
-            if node_id not in self.draining_ids or self.registry.get_address(node_id)
+            if node_id not in self._leaving_ids or self.registry.get_address(node_id)
         )
 
     def list_unchecked_ids(self) -> list[str]:
@@ -358,9 +369,10 @@ class AggregatorPool:
             url=url,
             site=address.site if (address := self.registry.get_address(node_id, math.inf)) else "",
             is_live=aggregator is not None and eviction is None,
-            is_draining=node_id in self.draining_ids,
+            is_draining=node_id in self._leaving_ids,
             held_update_count=aggregator.update_count if aggregator else 0,
             spool_bytes=aggregator.status.spool_bytes if aggregator else 0,
+            held_job_ids=aggregator.list_held_job_ids() if aggregator else (),
             eviction_reason=eviction.reason if eviction else None,
             is_check_overdue=node_id in self.list_unchecked_ids(),
             storage_problem=aggregator.status.storage_problem if aggregator else None,

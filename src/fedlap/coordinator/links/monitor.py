@@ -23,6 +23,7 @@ from fedlap.coordinator.links.verdict import (
     count_optional_evictions,
     divide_remote_sample,
 )
+from fedlap.protocol.node_messages import JobProgress
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.protocol.probe_messages import ProbeRequest
 from fedlap.protocol.seal_messages import SealLabel
@@ -156,7 +157,7 @@ class LinkMonitor:
             start_time, members = self._leadership.replicating_since, pool.live
             max_seconds = _SLOW_REPLICATION_TIMEOUTS * pool.timeout_seconds
             if members and start_time is not None and loop.time() > start_time + max_seconds:
-                size_bytes = int(_compute_seal_sample_size(members) / len(members))
+                size_bytes = int(self._compute_seal_sample_size(members) / len(members))
                 await self._run_probe(
                     ProbeRequest(_get_urls(members), size_bytes, pool.timeout_seconds), {}, {}
                 )
@@ -194,10 +195,11 @@ class LinkMonitor:
     ) -> Probe:
         """Measure the links of `members` that have one of `subject_ids` at an end."""
         statuses, urls = [member.status for member in members.values()], _get_urls(members)
-        upload_bytes = min(
-            _UPLOAD_SHARE * max(item.spool_bytes for item in statuses), MAX_UPLOAD_SAMPLE_BYTES
+        spool_bytes = max(
+            sum(job.spool_bytes for job in self._list_timed_jobs(item)) for item in members.values()
         )
-        size_bytes = int(max(_compute_seal_sample_size(members), upload_bytes) / len(members))
+        upload_bytes = min(_UPLOAD_SHARE * spool_bytes, MAX_UPLOAD_SAMPLE_BYTES)
+        size_bytes = int(max(self._compute_seal_sample_size(members), upload_bytes) / len(members))
         # The eviction of a busy aggregator would overload the others, so it gets twice the time.
         is_busy = any(item.busy_share >= BUSY_SHARE_RANGE[0] for item in statuses)
         sites = {LEADER_ID: self._site} | {key: member.address.site for key, member in members.items()}
@@ -205,7 +207,7 @@ class LinkMonitor:
         def create_request(source_id: str) -> ProbeRequest:
             target_ids = (urls.keys() if source_id in subject_ids else set(subject_ids)) - {source_id}
             target_urls = {node_id: urls[node_id] for node_id in sorted(target_ids)}
-            remote_sizes = divide_remote_sample(sites, source_id, _compute_seal_sample_size(members))
+            remote_sizes = divide_remote_sample(sites, source_id, self._compute_seal_sample_size(members))
             remote_sizes = {node_id: min(size, size_bytes) for node_id, size in remote_sizes.items()}
             return ProbeRequest(
                 target_urls, size_bytes, self._pool.timeout_seconds * (1 + is_busy), remote_sizes
@@ -217,7 +219,7 @@ class LinkMonitor:
         return await run_probe(create_request(LEADER_ID), requests, urls)
 
     async def _probe_key_holders(self, members: Mapping[str, LiveAggregator], timeout_seconds: float) -> None:
-        own_request = ProbeRequest(None, int(_compute_seal_sample_size(members)), timeout_seconds)
+        own_request = ProbeRequest(None, int(self._compute_seal_sample_size(members)), timeout_seconds)
         requests = {
             node_id: ProbeRequest(None, _CHECK_SAMPLE_BYTES_PER_UPDATE * member.update_count, timeout_seconds)
             for node_id, member in members.items()
@@ -276,6 +278,14 @@ class LinkMonitor:
             await asyncio.sleep(self._pool.latencies.compute_min_timeout())
         return Probe({}, own_request.timeout_seconds)
 
+    def _list_timed_jobs(self, member: LiveAggregator) -> list[JobProgress]:
+        """A probe must fit the stall timeout, so only the jobs that set it determine the probe's size."""
+        return [job for job_id, job in member.status.jobs.items() if job_id in self._pool.timed_job_ids]
+
+    def _compute_seal_sample_size(self, members: Mapping[str, LiveAggregator]) -> float:
+        jobs = (job for member in members.values() for job in self._list_timed_jobs(member))
+        return _SEAL_SHARE * max((item.sum_size_bytes for job in jobs for item in job.rounds), default=0)
+
     def _explain_resignation(self, own_request: ProbeRequest, follower_id: str) -> Resignation:
         is_key_holders = own_request.aggregator_urls is None
         if is_key_holders and self._key_holders.grant_refusal:
@@ -318,11 +328,6 @@ class LinkMonitor:
 
 def _get_urls(members: Mapping[str, LiveAggregator]) -> dict[str, str]:
     return {node_id: member.address.url for node_id, member in members.items()}
-
-
-def _compute_seal_sample_size(members: Mapping[str, LiveAggregator]) -> float:
-    sizes = [progress.sum_size_bytes for member in members.values() for progress in member.status.rounds]
-    return _SEAL_SHARE * max(sizes, default=0)
 
 
 def _find_lagging_rounds(aggregators: Mapping[str, LiveAggregator]) -> set[tuple[str, _RoundKey]]:

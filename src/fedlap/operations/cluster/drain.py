@@ -8,20 +8,21 @@ from collections.abc import Callable
 from fedlap.operations.cluster.diagnosis import diagnose_cluster
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ConflictError, NotFoundError, UnavailableError
-from fedlap.protocol.operator_messages import AggregatorHealth
+from fedlap.protocol.operator_messages import AggregatorHealth, JobStatus
 from fedlap.protocol.wording import format_count
 
 _POLL_SECONDS = 0.2
 # An aggregator keeps its updates through a pause, and a new leader needs a moment to reach it.
 _UNREACHABLE_TIMEOUT_SECONDS = 10.0
 _LEADER_TIMEOUT_SECONDS = 30.0
+_MAX_OVERDUE_SECONDS = 600.0
 
 
 async def drain_aggregator(client: OperatorClient, node_id: str, report: Callable[[str], None]) -> None:
     """Mark `node_id` as draining, and return once waiting longer would spare no client an upload.
 
-    The last call of `report` says why: the node holds no updates, is unreachable or evicted, or the job is
-    paused.
+    The last call of `report` says why: the node holds no updates, is unreachable or evicted, or the jobs
+    of its updates do not commit.
     """
     aggregators = await _list_aggregators(client)
     if node_id not in aggregators:
@@ -55,14 +56,28 @@ async def _wait_for_updates(client: OperatorClient, node_id: str, report: Callab
         unreachable_since, held_count = math.inf, health.held_update_count
         if not (held_count or health.spool_bytes):
             return f"{node_id} holds no updates and can be stopped."
-        if any(job.phase == "paused" for job in (await client.list_jobs()).jobs):
+        jobs = [job for job in (await client.list_jobs()).jobs if job.job_id in health.held_job_ids]
+        obstacles = [f"job {job.job_id} {obstacle}" for job in jobs if (obstacle := _find_obstacle(job))]
+        if jobs and len(obstacles) == len(jobs):
             return (
-                f"The job is paused, and {node_id} holds {held_count} complete updates. "
-                "If it stops before the job resumes, clients send them again."
+                f"{node_id} holds {format_count(held_count, 'complete update')}, but "
+                f"{', and '.join(obstacles)}. If it stops before their commit, clients send them again."
             )
         if held_count != reported_count:
             reported_count = held_count
             report(f"{node_id} holds {format_count(reported_count, 'update')} of open rounds.")
+
+
+def _find_obstacle(job: JobStatus) -> str | None:
+    """Return why no commit of `job` can be expected."""
+    if job.phase == "paused":
+        return "is paused"
+    if job.progress is None or not job.progress.is_overdue:
+        return None
+    if job.progress.lacks_clients or job.reason_code == "below_min_updates":
+        return "lacks clients"
+    is_halted = job.progress.wait_seconds > job.progress.max_wait_seconds + _MAX_OVERDUE_SECONDS
+    return f"does not commit ({job.reason})" if is_halted else None
 
 
 async def _list_aggregators(client: OperatorClient) -> dict[str, AggregatorHealth]:
