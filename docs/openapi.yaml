@@ -651,7 +651,7 @@ components:
           - {type: 'null'}
           default: null
         retry_after_seconds: {type: number, minimum: 0, maximum: 10000000.0, default: 0.0, description: 'The client
-            repeats its GET after it. For "partial": above 0 while other uploads have priority. For "received":
+            repeats its GET after it. For "partial": above 0 while the upload or its receipt must wait. For "received":
             above 0 while the key holders may yet refuse the update.'}
       required: [status, incarnation]
     ErrorReply:

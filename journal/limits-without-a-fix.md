@@ -4,8 +4,6 @@
 
 | Limit | Reason |
 |---|---|
-| An aggregator that is cut off from the leader may answer `received` to a stale update. The update never counts | It cannot know that the round has closed |
-| A client that is killed before it has stored a `stale` answer continues with patches, which it verifies, instead of a resync | Its disk equals that of a client whose answer was lost |
 | A restore loses a revocation after the backup if no aggregator's disk has it either. If only one that was drained or unknown at the backup has it, it applies once that joins | No copy is left, or nothing tells of it. A drained one may be gone for good, so waiting for it could halt every restore |
 | A replaced machine is admitted if a wrong clock gave it a higher [serial](../src/fedlap/security/README.md#machines) than its replacement, and neither the cluster nor that copy of the directory knew of it. Another `replace` ends that | Nothing else orders two machines that never met |
 | The replacement of a single key holder lacks a revocation made without its directory until a coordinator returns it, which they do every 2 s | It cannot know that a coordinator exists, so it cannot wait for one |

@@ -283,5 +283,5 @@ class UploadReply(Message, frozen=True):
     """For "invalid": base, size, digest, weight, values, format, envelope, repeated or budget."""
     message: str | None = None
     retry_after_seconds: Seconds = 0.0
-    """The client repeats its GET after it. For "partial": above 0 while other uploads have priority.
+    """The client repeats its GET after it. For "partial": above 0 while the upload or its receipt must wait.
     For "received": above 0 while the key holders may yet refuse the update."""
