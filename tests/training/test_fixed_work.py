@@ -83,3 +83,13 @@ def test_crops_of_a_long_example_cover_all_its_targets(max_length):
     assert {int(item) for crop in crops for item in crop.token_ids[crop.target_positions]} == {
         *range(120, 200)
     }
+
+
+def test_measurement_after_a_second_load_of_the_job_runs_no_step(tmp_path):
+    """A chat can cause that load, and the operator can see the duration of a measurement."""
+    job, trainer = load_private_trainer(tmp_path, "", "Hello")
+    trainer.measure_steps()
+    job.load_trainer(trainer)
+    batches = record_batches(trainer)
+
+    assert trainer.measure_steps().step_seconds > 0 and batches == []
