@@ -37,7 +37,6 @@ class AdmissionModel(Planner):
         super().__init__(holders)
         self.locales = {f"client-{index}": locale for index, locale in enumerate(locales)}
         self.descriptors = self._descriptors
-        self.request_count = 0
         self._retained_job_count = retained_job_count
         self._round_costs = defaultdict(lambda: defaultdict(dict))
         """By client, job and round."""

@@ -8,14 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_epsilon
+from fedlap.client import ModelLoadError
 from fedlap.coordinator.api import planning_inputs
 from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.admission_model import MAX_TOTAL_COST, run_model
-from tests.coordinator.fleet import run_servers
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_status
 from tests.coordinator.test_budget_planning import TOTAL_POLICY
-from tests.support.trainer import submit_tiny_job
+from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 MONTHLY_POLICY = replace(TOTAL_POLICY, budget_period="month")
 GERMAN = {"eligibility": {"locale": "de"}}
@@ -108,6 +109,19 @@ async def test_a_resumption_waits_for_a_submission_that_is_being_planned(tmp_pat
         await submit_tiny_job(operator, tmp_path / "model", spec, "second")
         with pytest.raises(ConflictError, match="such as second"):
             await resumptions[0]
+
+
+async def test_a_job_whose_clients_cannot_load_its_model_keeps_its_reservation(tmp_path):
+    class FailingTrainer(TinyTrainer):
+        def load_model(self, *arguments):
+            raise ModelLoadError("out of memory")
+
+    spec, trainers = JobSpec(rounds=8, clients_per_round=2), [FailingTrainer(), FailingTrainer()]
+    async with run_servers(tmp_path, policy=TOTAL_POLICY) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", spec, "first")
+        await wait_for_status(operator, "first", lambda status: "2 clients cannot take part" in status.reason)
+        with pytest.raises(InvalidInputError, match="privacy budget left"):
+            await submit_tiny_job(operator, tmp_path / "model", spec, "second")
 
 
 @pytest.mark.parametrize("has_earlier_job", [False, True])
