@@ -24,7 +24,6 @@ async def fetch_text(fleet, subject, path):
         return await response.text()
 
 
-@pytest.mark.xfail(strict=True, reason="the issuer knows no revocations")
 async def test_revoked_viewer_is_refused(fleet):
     async with fleet.run_issuer():
         assert "fedlap_issuer_devices" in await fetch_text(fleet, "stolen", "/metrics")
@@ -35,7 +34,6 @@ async def test_revoked_viewer_is_refused(fleet):
             assert await fetch_text(fleet, "other", path)
 
 
-@pytest.mark.xfail(strict=True, reason="the issuer knows no revocations")
 async def test_viewer_gets_only_the_health_without_a_leader(tmp_path):
     async def is_listening():
         try:

@@ -44,7 +44,6 @@ async def request_signed_blob(directory, settings):
     return caught.value.http_status
 
 
-@pytest.mark.xfail(strict=True, reason="the token is checked only at the start")
 async def test_revocation_ends_an_open_request(tmp_path, monkeypatch):
     has_started, may_reply = asyncio.Event(), asyncio.Event()
 
@@ -63,7 +62,6 @@ async def test_revocation_ends_an_open_request(tmp_path, monkeypatch):
             await request
 
 
-@pytest.mark.xfail(strict=True, reason="the token is checked only at the start")
 async def test_transition_of_a_revoked_actor_is_refused_even_before_the_list_is_published(
     tmp_path, monkeypatch
 ):
@@ -90,7 +88,6 @@ async def test_operator_can_revoke_its_own_token(tmp_path):
             await thief.list_jobs()
 
 
-@pytest.mark.xfail(strict=True, reason="signed downloads need no lease")
 async def test_cut_off_aggregator_refuses_a_rotated_key(tmp_path, monkeypatch):
     async def refuse_update(receiver, update):
         if receiver.node.config.role == "aggregator":
@@ -119,7 +116,6 @@ async def test_cut_off_aggregator_refuses_a_rotated_key(tmp_path, monkeypatch):
             assert await request_signed_blob(tmp_path, settings) == 503
 
 
-@pytest.mark.xfail(strict=True, reason="these routes do not confirm the leadership")
 async def test_deposed_leader_answers_no_planning_request(tmp_path, monkeypatch):
     async def refuse_confirmation(store):
         raise UnavailableError("deposed")

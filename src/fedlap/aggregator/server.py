@@ -64,14 +64,14 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
         metrics = AggregatorMetrics(node.metrics, state, cache)
         builder = RevisionBuilder(cache, coordinators)
         stack.callback(builder.close)
-        downloads = DownloadService(state, cache, builder, metrics)
+        revocations = RevocationReceiver(node, lambda: state.view is not None)
+        downloads = DownloadService(state, cache, builder, metrics, revocations)
         sample_file = await asyncio.to_thread(SampleFile, node.config.data_directory)
         check_ins = CheckInService(state, sample_file.sample)
         workers = WorkerPool(node, check_ins, metrics)
         disk_probe = DiskProbe(node.config.data_directory)
         key_holder_probe = KeyHolderProbe(node.key_holders)
         exchanges = ExchangeService(state, check_ins, coordinators, disk_probe, key_holder_probe)
-        revocations = RevocationReceiver(node, lambda: state.view is not None)
         await revocations.store.load_files()
         routes = [
             *revocations.routes,

@@ -18,6 +18,7 @@ from fedlap.runtime.revocations.owner import RevocationOwner, compute_lease_seco
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.tasks import run_all
 from fedlap.security.machines import parse_machine_id
+from fedlap.security.signed_urls import compute_key_digest
 from fedlap.security.tokens import read_unverified_claims
 
 # Aggregators register every second.
@@ -74,7 +75,8 @@ class ClusterRevocations(RevocationOwner):
 
     def _create_lease(self, node_id: str, start_time: float) -> Lease:
         seconds = compute_lease_seconds(0.0 if node_id in self._replica_urls else self._pool.timeout_seconds)
-        return Lease(start_time, seconds, self._store.state.awaited_aggregator_ids is None)
+        state = self._store.state
+        return Lease(start_time, seconds, state.awaited_aggregator_ids is None, compute_key_digest(state.cdn))
 
     def _get_max_lease_seconds(self, node_id: str) -> float:
         return compute_lease_seconds(

@@ -126,7 +126,8 @@ class Coordinator:
     async def _lead(self, leadership: Leadership) -> None:
         synchronise_clock()
         state = await self._blobs.codec.decode_state(leadership.payload)
-        store = StateStore(leadership, self._blobs, await complete_job_records(state, self._blobs))
+        state = await complete_job_records(state, self._blobs)
+        store = StateStore(leadership, self._blobs, state, self._node.verifier.is_revoked)
         job_count = self._node.config.retained_job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.
         if list_expired_ids(store.state, job_count) and await self._space.is_disk_full(store.state):

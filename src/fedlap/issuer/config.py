@@ -65,7 +65,7 @@ class IssuerCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     authority_id: str
     parties: Annotated[dict[Scope, Party], msgspec.Meta(min_length=1)]
     token_keys: tuple[TokenKey, ...] = ()
-    """They admit viewers to the status and the metrics. The issuer has no list of revoked tokens."""
+    """They admit viewers to the status and the metrics."""
     enrolment: Enrolment = Enrolment()
     sample_key: str = ""
     """Both are the key holders', for the scope "credential"."""

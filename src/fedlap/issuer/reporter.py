@@ -13,6 +13,7 @@ from fedlap.issuer.config import IssuerCredentials, IssuerSettings
 from fedlap.issuer.leader_client import LeaderClient
 from fedlap.issuer.registry import DeviceRegistry
 from fedlap.issuer.revocations import RevocationMerger
+from fedlap.issuer.viewers import ViewerRevocations
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.issuer_messages import COUNTS_PATH, IssuerCounts
 from fedlap.protocol.wording import format_count
@@ -41,6 +42,7 @@ class Reporter:
             scope: LeaderClient(party, "key holder" if scope == "credential" else "coordinator")
             for scope, party in credentials.parties.items()
         }
+        self.viewers = ViewerRevocations(self._clients.get("token") or self._clients["credential"])
         self._merger = RevocationMerger(
             list(self._clients.values()), registry, self.call_registry, settings.lost_revocation_count
         )

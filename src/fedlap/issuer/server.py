@@ -19,9 +19,12 @@ from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.protocol.revocation_messages import MAX_MESSAGE_SIZE_BYTES
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.runtime.cpus import count_usable_cpus
+from fedlap.runtime.node import create_expiry_gauge
 from fedlap.runtime.server import create_monitoring_routes
+from fedlap.security.certificates import get_expiry_unix_seconds
 from fedlap.security.credentials import CredentialIssuer
 from fedlap.security.machines import ISSUER_NAME
+from fedlap.security.pem_files import read_server_chain
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.signing_keys import encode_public_key, load_signing_key
 from fedlap.security.tokens import TokenIssuer, TokenKey, TokenVerifier, create_token_id
@@ -52,6 +55,8 @@ async def run_issuer(directory: Path) -> None:
             Issuer(settings, credentials, registry, executor),
             (settings.listen_host, settings.port),
         )
+        chain = read_server_chain(directory / "certificate.pem", directory / "key.pem")
+        create_expiry_gauge(issuer.metrics).labels("certificate").set(get_expiry_unix_seconds(chain))
         async with serve_https(issuer.create_routes(), address, context, count_usable_cpus(), issuer.metrics):
             logger.info("listening", extra={"node_id": ISSUER_NAME, "url": settings.url})
             await issuer.reporter.run()
@@ -79,6 +84,7 @@ class Issuer:
             scope: TokenIssuer(party.private_key) for scope, party in credentials.parties.items()
         }
         self._verifier = _create_verifier(credentials)
+        self._verifier.set_revocations(self.reporter.viewers.entries, self.reporter.viewers.confirm_identity)
         self.metrics = CollectorRegistry()
         self._replies = Counter("fedlap_issuer_replies", "Enrolments and renewals.", registry=self.metrics)
         Gauge("fedlap_issuer_devices", "Devices ever enrolled.", registry=self.metrics).set_function(

@@ -236,7 +236,10 @@ class OperatorClient:
         await self._send_command(api.DRAIN_PATH, api.DrainRequest(node_id, is_draining))
 
     async def change_cdn(self, command: CdnCommand) -> CdnSettings | None:
-        return (await self._send_command(CDN_COMMAND_PATH, command, CdnReply)).settings
+        """Return once no aggregator accepts the signatures of a former key."""
+        reply: CdnReply = await self._send_command(CDN_COMMAND_PATH, command, CdnReply)
+        await asyncio.sleep(0.0 if command.action == "enable" else reply.remaining_seconds)
+        return reply.settings
 
     async def get_signature(self, job_id: str, version: int) -> str | None:
         """Return the cluster's signature of a version's manifest, or None if it has no signing key."""

@@ -30,6 +30,8 @@ class CdnSettings(Message, frozen=True):
 
 class CdnReply(Message, frozen=True):
     settings: CdnSettings | None = None
+    remaining_seconds: float = 0.0
+    """A silent aggregator may accept the former key for this long."""
 
 
 class CdnAccess(Message, frozen=True):

@@ -10,6 +10,7 @@ REVOCATIONS_PATH = "/operator/v1/revocations"  # POST Revocation -> RevocationRe
 LIST_PATH = "/node/v1/revocations"  # POST ListUpdate -> ListStatus; GET -> ListStatus
 CHUNK_PATH = "/node/v1/revocations/{chunk_id}"  # GET -> Chunk
 DEVICE_ENTRIES_PATH = "/node/v1/revoked-devices"  # POST DeviceEntryRequest -> DeviceEntries, for an issuer
+VIEWER_STATUS_PATH = "/node/v1/viewer-status"  # POST ViewerQuery -> ViewerStatus, for an issuer
 RETURN_PATH = "/key-holder/v1/revocations"  # POST Chunk -> empty, once its entries are committed
 COPY_PATH = "/key-holder/v1/revocation-copies"  # POST SavedCopy -> empty
 
@@ -48,6 +49,8 @@ class Lease(Message, frozen=True):
     duration_seconds: float
     is_complete: bool = True
     """False while a restored cluster collects the aggregators' chunks. It then admits only nodes."""
+    cdn_key_digest: str | None = None
+    """compute_key_digest of the key for which an aggregator may accept signatures. None accepts any."""
 
 
 class ListUpdate(Message, frozen=True):
@@ -70,6 +73,15 @@ class ListStatus(Message, frozen=True):
 class SavedCopy(Message, frozen=True):
     chunk_ids: tuple[str, ...] = ()
     """The chunks of a single key holder that a coordinator has on its disk."""
+
+
+class ViewerQuery(Message, frozen=True):
+    subject: str
+    token_id: str
+
+
+class ViewerStatus(Message, frozen=True):
+    is_revoked: bool
 
 
 class DeviceEntryRequest(Message, frozen=True):

@@ -20,7 +20,7 @@ from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.logs import configure_logging, flush_logs
 from fedlap.security.authority import NodeCredentials
-from fedlap.security.certificates import encode_certificates, get_expiry_unix_seconds
+from fedlap.security.certificates import encode_certificates, get_expiry_unix_seconds, load_certificates
 from fedlap.security.files import load_node_credentials
 from fedlap.security.pem_files import read_certificates, read_server_chain
 from fedlap.security.tokens import TokenVerifier, bind_token, read_unverified_claims
@@ -137,19 +137,25 @@ def _create_verifier(config: NodeConfig, credentials: NodeCredentials) -> TokenV
     )
 
 
-def _create_registry(config: NodeConfig, credentials: NodeCredentials) -> CollectorRegistry:
-    registry = CollectorRegistry()
-    expiry = Gauge(
+def create_expiry_gauge(registry: CollectorRegistry) -> Gauge:
+    return Gauge(
         "fedlap_credential_expiry_timestamp_seconds",
         "When a credential that this process loaded expires.",
         ["credential"],
         registry=registry,
     )
+
+
+def _create_registry(config: NodeConfig, credentials: NodeCredentials) -> CollectorRegistry:
+    expiry = create_expiry_gauge(registry := CollectorRegistry())
     expiry.labels("authority").set(get_expiry_unix_seconds(read_certificates(config.ca_path)))
     expiry.labels("certificate").set(
         get_expiry_unix_seconds(read_server_chain(config.certificate_path, config.key_path))
     )
     expiry.labels("token").set(read_unverified_claims(credentials.token).exp)
+    if config.role == "coordinator" and credentials.manifest_key:
+        signing_chain = load_certificates(credentials.manifest_key.public)
+        expiry.labels("signing_certificate").set(get_expiry_unix_seconds(signing_chain[:1]))
     if config.key_holder_profile_path.exists():
         grant_token = load_access_profile(config.key_holder_profile_path).token
         expiry.labels("key_holder_grant").set(read_unverified_claims(grant_token).exp)

@@ -38,6 +38,7 @@ _HEALTH_METRIC_PREFIXES = (
     "fedlap_key_holder_reachable",
     "fedlap_key_holders_available",
     "fedlap_aggregator_corrupt_files",
+    "fedlap_issuer_problems",
 )
 
 logger = logging.getLogger(__name__)

@@ -6,12 +6,17 @@ import hmac
 from collections.abc import Mapping
 
 from fedlap.protocol.cdn import CDN_DIRECTORY, CdnAccess, CdnSettings
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import ForbiddenError
 
 
 def create_cdn_access(settings: CdnSettings, unix_seconds: float) -> CdnAccess:
     expires = str(int(unix_seconds) + settings.lifetime_seconds)
     return CdnAccess(settings.url, f"md5={_compute_signature(expires, settings.key)}&expires={expires}")
+
+
+def compute_key_digest(settings: CdnSettings | None) -> str:
+    return compute_digest(settings.key.encode()) if settings else ""
 
 
 def verify_signed_query(settings: CdnSettings | None, query: Mapping[str, str], unix_seconds: float) -> None:

@@ -1,10 +1,12 @@
 """Bearer tokens: signed JWTs that name a role and a subject."""
 
+import asyncio
+import contextlib
 import re
 import secrets
 import time
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Container, Iterable, Sequence
 from typing import Literal, NamedTuple
 
 import jwt
@@ -205,6 +207,7 @@ class TokenVerifier:
         self._verified: OrderedDict[str, tuple[Identity, float]] = OrderedDict()
         self._revocations: Container[str] = ()
         self._require_current: Callable[[Identity], Awaitable[None]] | None = None
+        self._open_requests: dict[asyncio.Timeout, Identity] = {}
 
     def set_revocations(
         self, entries: Container[str], require_current: Callable[[Identity], Awaitable[None]] | None = None
@@ -224,6 +227,30 @@ class TokenVerifier:
                 self._refuse_revoked(identity)
                 raise
             self._refuse_revoked(identity)
+
+    @contextlib.asynccontextmanager
+    async def guard_request(self, identity: Identity) -> AsyncIterator[Callable[[], object]]:
+        """Cancel the block and raise RejectedTokenError once `identity` is revoked.
+
+        Yield a function that exempts the rest of the block.
+        """
+        self._refuse_revoked(identity)
+        try:
+            async with asyncio.timeout(None) as scope:
+                self._open_requests[scope] = identity
+                yield lambda: self._open_requests.pop(scope, None)
+        except TimeoutError:
+            if scope.expired():
+                raise RejectedTokenError(identity, "revoked") from None
+            raise
+        finally:
+            self._open_requests.pop(scope, None)
+
+    def cancel_revoked_requests(self) -> None:
+        """Call it after each addition to the entries of set_revocations."""
+        for scope in [scope for scope, identity in self._open_requests.items() if self.is_revoked(identity)]:
+            del self._open_requests[scope]
+            scope.reschedule(0)
 
     def verify_token(self, token: str, unix_seconds: float | None = None) -> Identity:
         """Return the token's identity at `unix_seconds`, by default now, or raise UnauthenticatedError."""

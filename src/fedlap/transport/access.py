@@ -1,6 +1,6 @@
 """Authentication of requests, and the roles that each route admits."""
 
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 
 from aiohttp import web
 
@@ -16,6 +16,10 @@ PUBLIC = None
 IDENTITY_KEY = web.RequestKey("identity", Identity)
 HEALTH_ONLY_KEY = web.RequestKey("is_health_only", bool)
 """The token may be revoked, so the reply must say nothing about jobs, models or clients."""
+CONFIRMATION_KEY = web.RequestKey[Callable[[], Awaitable[None]]]("confirm_identity")
+"""Repeats the check of a client's or user's token, with the node's lease."""
+EXEMPTION_KEY = web.RequestKey[Callable[[], object]]("exempt_request")
+"""After its call, a revocation of the caller's token no longer cancels the request."""
 PACER_KEY = web.AppKey("pacer", RequestPacer)
 
 _DEFAULT_ROLES: dict[str, Role] = {"v1": "device", "node": "coordinator", "operator": "operator"}
@@ -28,6 +32,7 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
     With `is_deferrable=False`, a request does not wait for the node's revocations to be current.
     With `has_health_fallback=True`, the handler reads HEALTH_ONLY_KEY, and callers may opt in to that.
     `on_rejection` is called with each RejectedTokenError.
+    The revocation of a client's or user's token cancels its open requests.
     """
     options = dict(route.kwargs)
     prefix = route.path.split("/")[1]
@@ -60,6 +65,10 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
         try:
             if roles is not PUBLIC:
                 await authorise_request(request, roles)
+                if (identity := request[IDENTITY_KEY]).role not in NODE_ROLES:
+                    request[CONFIRMATION_KEY] = lambda: verifier.confirm_identity(identity)
+                    async with verifier.guard_request(identity) as request[EXEMPTION_KEY]:
+                        return await route.handler(request)
         except RejectedTokenError as error:
             on_rejection(error)
             raise

@@ -18,7 +18,7 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.security.tokens import Identity
-from fedlap.transport.access import IDENTITY_KEY, PACER_KEY
+from fedlap.transport.access import CONFIRMATION_KEY, IDENTITY_KEY, PACER_KEY
 from fedlap.transport.header_limit import HeaderLimitingHandler
 from fedlap.transport.middleware import create_middleware
 from fedlap.transport.request_pacer import RequestPacer
@@ -92,9 +92,13 @@ async def read_body(request: web.Request, max_size_bytes: int) -> bytes:
     timeout_seconds = None if request.content.is_eof() else MESSAGE_TIMEOUT_SECONDS
     try:
         async with asyncio.timeout(timeout_seconds):
-            return await read_limited(request.content, max_size_bytes)
+            body = await read_limited(request.content, max_size_bytes)
     except TimeoutError:
         raise UnavailableError(f"the body did not arrive within {timeout_seconds} s") from None
+    # The node's lease may have ended meanwhile.
+    if timeout_seconds is not None and CONFIRMATION_KEY in request:
+        await request[CONFIRMATION_KEY]()
+    return body
 
 
 def create_response(message: object = None) -> web.Response:

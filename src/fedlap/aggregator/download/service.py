@@ -16,11 +16,12 @@ from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT, RequestAdmission
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
 from fedlap.failpoints import reach_step
-from fedlap.protocol.cdn import format_cdn_path
+from fedlap.protocol.cdn import CdnSettings, format_cdn_path
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH
 from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError
 from fedlap.protocol.privacy import STRIPE_COUNT
-from fedlap.security.signed_urls import verify_signed_query
+from fedlap.runtime.revocations.receiver import RevocationReceiver
+from fedlap.security.signed_urls import compute_key_digest, verify_signed_query
 from fedlap.transport.access import IDENTITY_KEY, PACER_KEY, PUBLIC
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import get_identity
@@ -40,9 +41,15 @@ class _File(NamedTuple):
 
 class DownloadService:
     def __init__(
-        self, state: AggregatorState, cache: FileCache, builder: RevisionBuilder, metrics: AggregatorMetrics
+        self,
+        state: AggregatorState,
+        cache: FileCache,
+        builder: RevisionBuilder,
+        metrics: AggregatorMetrics,
+        revocations: RevocationReceiver,
     ) -> None:
         self._state = state
+        self._revocations = revocations
         self._cache = cache
         self._builder = builder
         self._metrics = metrics
@@ -83,13 +90,16 @@ class DownloadService:
         if IDENTITY_KEY in request:
             client_id, limit = get_identity(request).subject, MAX_REQUESTS_PER_CLIENT
         else:
-            view = self._state.view
-            verify_signed_query(view.cdn if view else None, request.query, time.time())
+            await self._revocations.confirm_cdn_key(lambda: compute_key_digest(self._get_cdn()))
+            verify_signed_query(self._get_cdn(), request.query, time.time())
             client_id = f"cdn/{hash(request.path) % _CDN_CLIENT_COUNT}"
             limit = _MAX_REQUESTS_PER_CDN_CLIENT
             await request.app[PACER_KEY].wait_for_admission(client_id)
         with self._admission.admit_request(client_id, limit):
             yield client_id
+
+    def _get_cdn(self) -> CdnSettings | None:
+        return self._state.view.cdn if self._state.view else None
 
     async def _handle_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]

@@ -177,6 +177,8 @@ class WorkerPool:
         await self._pacer.wait_for_admission(identity.subject)
         await self._node.verifier.confirm_identity(identity)
         with self._check_ins.admission.admit_request(identity.subject):
-            body = encode_message(await self._check_ins.answer_request(identity, request.body, time.time()))
+            async with self._node.verifier.guard_request(identity):
+                reply = await self._check_ins.answer_request(identity, request.body, time.time())
+        body = encode_message(reply)
         self._pacer.charge_reply(identity.subject, len(body))
         return body

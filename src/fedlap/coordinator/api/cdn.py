@@ -16,15 +16,18 @@ from fedlap.transport.server import create_response, get_identity, read_message
 
 # Some CDNs accept keys of at most 32 characters.
 _KEY_SIZE_BYTES = 16
+# Callers wait 10 s for a reply.
+_WAIT_SECONDS = 4.0
 
 
 def create_cdn_route(require_leader: Callable[[], Leader]) -> web.RouteDef:
     async def handle_command(request: web.Request) -> web.Response:
         command, actor = await read_message(request, CdnCommand), Actor(*get_identity(request))
-        store = require_leader().store
+        store = (leader := require_leader()).store
         await store.confirm_state()
         await apply_command(store, lambda state: _change_cdn(state, command), actor, request.query, command)
-        return create_response(CdnReply(store.state.cdn))
+        settings = store.state.cdn
+        return create_response(CdnReply(settings, await leader.revocations.wait_for_renewal(_WAIT_SECONDS)))
 
     return web.post(CDN_COMMAND_PATH, handle_command, roles=["operator"])
 

@@ -127,7 +127,7 @@ class OperatorApi:
         query = api.PolicyQuery({}, request.query.get("account"), request.query.get("origin"))
         if request.method == "POST":
             query = await read_message(request, api.PolicyQuery, _MAX_QUERY_SIZE_BYTES)
-        leader = self._require_leader()
+        leader = await self._confirm_leader()
         return create_response(
             await fetch_policy(leader, query.account, query.origin, query.eligibility, query.periods)
         )
@@ -139,10 +139,8 @@ class OperatorApi:
 
     async def _count_eligible_clients(self, request: web.Request) -> web.Response:
         query = await read_message(request, api.EligibilityQuery, _MAX_QUERY_SIZE_BYTES)
-        require_fleet_sample(self._require_leader())
-        return create_response(
-            await fetch_eligible_clients(self._require_leader(), query.eligibility, query.by)
-        )
+        require_fleet_sample(leader := await self._confirm_leader())
+        return create_response(await fetch_eligible_clients(leader, query.eligibility, query.by))
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         leader = await self._confirm_leader()

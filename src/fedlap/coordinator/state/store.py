@@ -5,7 +5,7 @@ import contextvars
 import logging
 import time
 from collections.abc import Callable, Collection
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -19,6 +19,9 @@ from fedlap.protocol.accountability import Actor
 from fedlap.protocol.device_messages import RecordPosition
 from fedlap.replication.service import Leadership
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.security.generations import list_token_keys
+from fedlap.security.roles import USER_ROLES, Role
+from fedlap.security.tokens import Identity, RejectedTokenError
 
 # A smaller blob is replicated in about the time of the round trip that its prefetch would add.
 _MIN_PREFETCH_BYTES = 4 * 2**20
@@ -40,8 +43,17 @@ class StateStore:
     A queued job starts in the same record as the transition that permits it.
     """
 
-    def __init__(self, leadership: Leadership, blobs: LocalBlobs, state: ServiceState) -> None:
-        """`state` is the decoded `leadership.payload`."""
+    def __init__(
+        self,
+        leadership: Leadership,
+        blobs: LocalBlobs,
+        state: ServiceState,
+        is_revoked: Callable[[Identity], bool] = lambda identity: False,
+    ) -> None:
+        """`state` is the decoded `leadership.payload`. `is_revoked` knows the published revocations."""
+        self._is_revoked = is_revoked
+        self._latest_revocations: set[str] = set()
+        """The owner of the list publishes each addition before it commits the next."""
         self._leadership = leadership
         self._blobs = blobs
         self._updates: list[_Update] = []
@@ -113,7 +125,10 @@ class StateStore:
         state, errors = self.state, dict[int, Exception]()
         for index, update in enumerate(updates):
             try:
+                self._refuse_revoked(update.actor)
                 new_state = start_queued_jobs(update.transition(state), get_time())
+                if entries := new_state.revocations[len(state.revocations) :]:
+                    self._latest_revocations = set(entries)
                 new_state = replace(new_state, unlogged_entry_count=0)
                 state = record_changes(state, new_state, update.actor, time.time())
             except Exception as error:
@@ -130,6 +145,13 @@ class StateStore:
                 update.outcome.set_result(None)
         self._writer = None
         self._start_writer()
+
+    def _refuse_revoked(self, actor: Actor) -> None:
+        if actor.role in USER_ROLES:
+            identity = Identity(cast("Role", actor.role), actor.subject, actor.token_id)
+            keys = list_token_keys(actor.subject, actor.token_id, is_device=False)
+            if self._is_revoked(identity) or self._latest_revocations.intersection(keys):
+                raise RejectedTokenError(identity, "revoked")
 
     async def _write_state(self, state: ServiceState) -> None:
         encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)

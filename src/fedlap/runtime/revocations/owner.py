@@ -23,7 +23,8 @@ from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.generations import HASH_PREFIX, list_lookup_keys
 from fedlap.security.machines import list_replacement_ids
 from fedlap.security.signed_revocations import MAX_CHUNK_LENGTH, VerifiedChunk, sign_chunk, split_entries
-from fedlap.security.tokens import validate_revocation
+from fedlap.security.tokens import Identity, RejectedTokenError, validate_revocation
+from fedlap.transport.access import EXEMPTION_KEY
 from fedlap.transport.server import create_response, get_identity, read_message
 
 MIN_LEASE_SECONDS = 10.0
@@ -59,7 +60,10 @@ class _Session:
     received_at: float = 0.0
     next_lease: tuple[api.Lease, float] | None = None
     """With its `end_time`."""
+    next_renewal: int = 0
+    """The number of the renewal that created `next_lease`."""
     acknowledged_version: int = 0
+    acknowledged_renewal: int = 0
     task: asyncio.Task[None] | None = None
 
 
@@ -74,7 +78,7 @@ class RevocationOwner(abc.ABC):
         self._replica_urls = {peer.node_id: peer.url for peer in self._node.config.coordinators}
         self._log = log
         self._chunks: list[VerifiedChunk] = []
-        self._version = 0
+        self._version = self._renewal_count = 0
         self._obsolete_ids: set[str] = set()
         self._rejected_ids: set[str] = set()
         self._sessions: dict[str, _Session] = {}
@@ -123,10 +127,12 @@ class RevocationOwner(abc.ABC):
                         session.task = asyncio.create_task(self._serve_node(node_id, session))
                 reports = [(key, item, item.status, item.received_at) for key, item in self._sessions.items()]
                 await self._confirm_leadership()
+                self._renewal_count += 1
                 for node_id, session, status, received_at in reports:
                     if status is not None and session.status is not None:
                         lease = self._create_lease(node_id, status.local_time)
                         session.next_lease = lease, received_at + lease.duration_seconds
+                        session.next_renewal = self._renewal_count
                 self._published.notify()
                 await self._answered.wait_until(self._has_new_node, _RENEWAL_SECONDS)
         finally:
@@ -141,7 +147,8 @@ class RevocationOwner(abc.ABC):
             raise ForbiddenError("an issuer may revoke only devices, by their hashes")
         await asyncio.to_thread(list, map(self._validate_entry, entries))
         await self._confirm_leadership()
-        await self.add_entries(entries, Actor(*get_identity(request)))
+        request[EXEMPTION_KEY]()  # The entries may revoke the caller.
+        await self.add_entries(entries, get_identity(request))
         remaining_seconds = await self._wait_until_in_force(message.wait_seconds)
         if not message.is_recorded:
             await self._wait_for_second_copy()
@@ -151,9 +158,9 @@ class RevocationOwner(abc.ABC):
         response.set_status(202 if remaining_seconds else 200)
         return response
 
-    async def add_entries(self, entries: Collection[str], actor: Actor | None = None) -> None:
+    async def add_entries(self, entries: Collection[str], caller: Identity | None = None) -> None:
         """Commit and publish `entries`, even if the caller is cancelled."""
-        task = asyncio.create_task(self._change_list(entries, actor))
+        task = asyncio.create_task(self._change_list(entries, caller))
         task.add_done_callback(lambda _: task.cancelled() or task.exception())
         await asyncio.shield(task)
 
@@ -166,13 +173,15 @@ class RevocationOwner(abc.ABC):
                 raise ForbiddenError(f"no current authority has signed its chunk {chunk.chunk_id}")
             await self.add_entries(entries)
 
-    async def _change_list(self, entries: Collection[str], actor: Actor | None) -> None:
+    async def _change_list(self, entries: Collection[str], caller: Identity | None) -> None:
         async with self._lock:
             if not self._version:
                 await self._publish_log(self._log, 0)
+            if caller and self._node.verifier.is_revoked(caller):
+                raise RejectedTokenError(caller, "revoked")
             if entries or self._log.head:
                 entries = await asyncio.to_thread(self._select_new_entries, entries)
-                await self._append_entries(entries, actor)
+                await self._append_entries(entries, Actor(*caller) if caller else None)
 
     async def _append_entries(self, entries: Collection[str], actor: Actor | None) -> None:
         base = self._log
@@ -213,15 +222,34 @@ class RevocationOwner(abc.ABC):
 
     async def _wait_until_in_force(self, wait_seconds: float | None) -> float:
         """Return the time until the current list is in force, which is 0 unless `wait_seconds` pass first."""
-        version, timeout_time = (
-            self._version,
-            time.monotonic() + (math.inf if wait_seconds is None else wait_seconds),
-        )
+        version = self._version
         # A later lease comes with this list.
         end_times = [(session, session.end_time) for session in map(self._get_session, self._list_urls())]
+        return await self._wait_for_sessions(
+            end_times, lambda session: session.acknowledged_version >= version, wait_seconds
+        )
+
+    async def wait_for_renewal(self, wait_seconds: float) -> float:
+        """Like _wait_until_in_force, until only replicas can have a lease from before this call."""
+        count = self._renewal_count
+        sessions = map(self._get_session, self._list_urls().keys() - self._replica_urls.keys())
+        end_times = [
+            (item, max(item.end_time, item.next_lease[1] if item.next_lease else 0)) for item in sessions
+        ]
+        return await self._wait_for_sessions(
+            end_times, lambda session: session.acknowledged_renewal > count, wait_seconds
+        )
+
+    async def _wait_for_sessions(
+        self,
+        end_times: Collection[tuple[_Session, float]],
+        has_acknowledged: Callable[[_Session], bool],
+        wait_seconds: float | None,
+    ) -> float:
+        timeout_time = time.monotonic() + (math.inf if wait_seconds is None else wait_seconds)
         while True:
             now = time.monotonic()
-            end_time = max([now, *(end for item, end in end_times if item.acknowledged_version < version)])
+            end_time = max([now, *(end for item, end in end_times if not has_acknowledged(item))])
             if min(end_time, timeout_time) <= now:
                 return end_time - now
             await self._answered.wait_for_change(min(end_time, timeout_time) - now)
@@ -244,6 +272,7 @@ class RevocationOwner(abc.ABC):
         version, chunks = self._version, {chunk.chunk_id: chunk for chunk in self._chunks}
         held_ids = set(session.status.chunk_ids if session.status else chunks)
         lease, end_time = session.next_lease or (None, session.end_time)
+        renewal = session.next_renewal
         session.end_time = max(session.end_time, end_time)
         update = api.ListUpdate(
             tuple(chunks),
@@ -265,7 +294,8 @@ class RevocationOwner(abc.ABC):
         session.status, session.received_at = status, time.monotonic()
         if is_current := chunks.keys() <= set(status.chunk_ids):
             session.acknowledged_version = version
-            session.end_time = end_time if lease else session.end_time
+            if lease:
+                session.end_time, session.acknowledged_renewal = end_time, renewal
         self._answered.notify()
         extra_ids = [key for key in status.chunk_ids if key not in chunks and key not in self._rejected_ids]
         # One chunk per update, so that a long collection interrupts no lease.

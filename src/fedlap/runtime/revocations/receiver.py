@@ -46,7 +46,10 @@ class RevocationReceiver:
         config, credentials = node.config, node.credentials
         authorities = credentials.authority_certificates + credentials.retired_certificates
         self.store = RevocationStore(
-            config.data_directory / DIRECTORY_NAME, authorities, node.verifier.machines
+            config.data_directory / DIRECTORY_NAME,
+            authorities,
+            node.verifier.machines,
+            node.verifier.cancel_revoked_requests,
         )
         self._lease = api.Lease(time.monotonic(), -math.inf)
         self._listed_ids: tuple[str, ...] = ()
@@ -64,6 +67,7 @@ class RevocationReceiver:
             web.get(api.LIST_PATH, self._send_part, roles=readers, is_deferrable=False),
             web.get(api.CHUNK_PATH, self._send_part, roles=readers, is_deferrable=False),
             web.post(api.DEVICE_ENTRIES_PATH, self._send_device_entries, roles=["issuer"]),
+            web.post(api.VIEWER_STATUS_PATH, self._send_viewer_status, roles=["issuer"]),
         ]
         node.verifier.set_revocations(self, self._admit_request)
 
@@ -151,6 +155,24 @@ class RevocationReceiver:
         }
         return create_response(api.DeviceEntries(self._listed_ids, entries))
 
+    async def _send_viewer_status(self, request: web.Request) -> web.Response:
+        query = await read_message(request, api.ViewerQuery)
+        is_revoked = self.node.verifier.is_revoked(Identity("viewer", query.subject, query.token_id))
+        return create_response(api.ViewerStatus(is_revoked))
+
+    async def confirm_cdn_key(self, get_key_digest: Callable[[], str]) -> None:
+        """Raise UnavailableError unless the node has a lease for the key that it knows."""
+        await self._wait_for_lease(
+            lambda: (
+                self._find_lease_problem(needs_complete_list=True)
+                or (
+                    None
+                    if self._lease.cdn_key_digest in (None, get_key_digest())
+                    else "the CDN's key is changing"
+                )
+            )
+        )
+
     async def _admit_request(self, identity: Identity) -> None:
         """Return once the list suffices for the role of `identity`. Raise UnavailableError otherwise."""
         config = self.node.config
@@ -158,13 +180,16 @@ class RevocationReceiver:
             timeout_seconds = min(self._start_deadline - time.monotonic(), _START_TIMEOUT_SECONDS)
             await self._changed.wait_until(lambda: self._missing_source_count <= 0, timeout_seconds)
             return
+        await self._wait_for_lease(lambda: self._find_lease_problem(identity.role != "aggregator"))
 
-        def find_problem() -> str | None:
-            if time.monotonic() >= self._lease.start_time + self._lease.duration_seconds:
-                return f"it {'is recovering, and ' * self._is_recovering()}has no contact with a leader"
-            is_sufficient = self._lease.is_complete or identity.role == "aggregator"
-            return None if is_sufficient else "the restored cluster awaits its aggregators"
+    def _find_lease_problem(self, needs_complete_list: bool) -> str | None:
+        if time.monotonic() >= self._lease.start_time + self._lease.duration_seconds:
+            return f"it {'is recovering, and ' * self._is_recovering()}has no contact with a leader"
+        is_sufficient = self._lease.is_complete or not needs_complete_list
+        return None if is_sufficient else "the restored cluster awaits its aggregators"
 
+    async def _wait_for_lease(self, find_problem: Callable[[], str | None]) -> None:
+        config = self.node.config
         if not await self._changed.wait_until(lambda: not find_problem(), _HOLD_SECONDS[config.role]):
             raise (UnconfirmedRevocationsError if self.store.has_list else UnavailableError)(
                 f"{config.node_id} cannot know which tokens are revoked: {find_problem()}",

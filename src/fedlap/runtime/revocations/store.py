@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -41,11 +41,17 @@ async def fetch_chunk(http: HttpClient, url: str, chunk_id: str) -> VerifiedChun
 class RevocationStore:
     """Chunks apply before they are saved, so a failing disk delays no revocation."""
 
-    def __init__(self, directory: Path, authorities_pem: str | None, machines: MachineList) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        authorities_pem: str | None,
+        machines: MachineList,
+        on_addition: Callable[[], None] = lambda: None,
+    ) -> None:
         """Files count only if one of `authorities_pem` has signed them. None accepts any authority."""
         self._directory = directory
         self._authorities_pem = authorities_pem
-        self._machines = machines
+        self._machines, self._on_addition = machines, on_addition
         self.chunks: dict[str, VerifiedChunk] = {}
         self._chunk_counts: Counter[str] = Counter()
         """By lookup key."""
@@ -65,6 +71,7 @@ class RevocationStore:
             self.chunks[chunk.chunk_id] = chunk
             self._chunk_counts.update(list_lookup_keys(chunk.entries))
             self._machines.record_entries(chunk.entries)
+            self._on_addition()
             self._request_save()
 
     def remove_chunks(self, chunk_ids: Iterable[str]) -> None:
