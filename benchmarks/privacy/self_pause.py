@@ -162,7 +162,7 @@ def simulate_job(scenario, fleet, rise, forger_sign, seed):
         sums += row_counts.reshape(len(sums), -1) @ rows
         sums[set_indices[0]] += forge_words(job, rows, forger_sign)
         history.append(create_summary(number, statistics=decode_statistics(job, number, sums, cohort_size)))
-        if (quality := assess_quality(history, job.spec.divergence_factor)).divergence:
+        if (quality := assess_quality(job, history)).divergence:
             return Outcome(number - start_round)
     if (gain := quality.gain) is None:
         return Outcome(None)

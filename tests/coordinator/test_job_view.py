@@ -104,14 +104,13 @@ def test_transfers_are_hidden_if_the_usual_period_is_the_training_time(periods, 
 
 def create_evaluated_job(members, epsilon="inf", **fields):
     settings = {"rounds": 40, "clients_per_round": len(members), "privacy_epsilon": epsilon}
-    history = create_history(
-        MaskedJob(block_count=10, **settings).descriptor, lambda number: members, **fields
-    )
+    job = MaskedJob(block_count=10, divergence_factor=1.05, **settings).descriptor
+    history = create_history(job, lambda number: members, **fields)
     history = [
         replace(item, train_seconds=6.0, committed_unix_seconds=START_UNIX_SECONDS + 6 * item.round)
         for item in history
     ]
-    return replace(create_job([6] * 40), history=tuple(history), quality=assess_quality(history, 1.05))
+    return replace(create_job([6] * 40), history=tuple(history), quality=assess_quality(job, history))
 
 
 @pytest.mark.parametrize(

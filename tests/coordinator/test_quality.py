@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.privacy.self_pause import SCENARIOS, simulate_job
 from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT
@@ -17,11 +18,13 @@ JOBS = {"plain": create_job(rounds=60)[0], "masked": MaskedJob(rounds=60, client
 job_parameter = pytest.mark.parametrize("job", JOBS.values(), ids=JOBS)
 
 
+def set_factor(job, divergence_factor):
+    return replace(job, spec=replace(job.spec, divergence_factor=divergence_factor))
+
+
 def find_pause_round(job, history):
     rounds = range(1, len(history) + 1)
-    return next(
-        (n for n in rounds if assess_quality(history[:n], job.spec.divergence_factor).divergence), None
-    )
+    return next((n for n in rounds if assess_quality(job, history[:n]).divergence), None)
 
 
 def create_member(level, slope=0.0, rise=0.0, rise_version=20):
@@ -55,7 +58,7 @@ def create_cohort_history(job, list_levels, **model):
 def test_who_reports_changes_neither_the_pause_nor_the_gain(job, list_levels):
     for slope in (0, -0.01):
         history = create_cohort_history(job, list_levels, slope=slope)
-        quality = assess_quality(history, job.spec.divergence_factor)
+        quality = assess_quality(job, history)
         assert (find_pause_round(job, history), quality.limitation) == (None, None)
         assert (quality.gain.version, quality.gain.value) == (58, pytest.approx(-58 * slope, abs=1e-3))
     for rise_version, expected_round in ((1, 3), (20, 25), (58, 60)):
@@ -70,14 +73,14 @@ def test_a_rise_after_a_larger_gain_pauses_the_job(job):
 
     history = create_history(job, lambda number: [get_loss] * 4)
     assert find_pause_round(job, history) == 35
-    assert "from version 23 to version 33" in assess_quality(history[:35], 1.05).divergence
+    assert "from version 23 to version 33" in assess_quality(set_factor(job, 1.05), history[:35]).divergence
 
 
 @job_parameter
 def test_a_slow_rise_pauses_the_job_once_it_exceeds_the_margin(job):
     history = create_history(job, lambda number: [create_member(2, slope=0.0035)] * 10)
     assert find_pause_round(job, history) == 30
-    assert not assess_quality(history, 1.5).divergence
+    assert not assess_quality(set_factor(job, 1.5), history).divergence
 
 
 @job_parameter
@@ -108,7 +111,8 @@ def test_a_resumption_accepts_a_rise_but_not_the_next_one(job):
     members = [lambda version: (version >= 10) + (version >= 50)] * 3
     history = create_history(job, lambda number: members)
     qualities = {
-        number: assess_quality(history[:number], 1.05, accepted_version=17) for number in range(16, 61)
+        number: assess_quality(set_factor(job, 1.05), history[:number], accepted_version=17)
+        for number in range(16, 61)
     }
     assert min(number for number, quality in qualities.items() if quality.divergence) == 55
     assert "since the resumption" in qualities[20].limitation and qualities[40].limitation is None
@@ -116,22 +120,22 @@ def test_a_resumption_accepts_a_rise_but_not_the_next_one(job):
 
 def test_the_limitation_says_when_no_check_is_possible():
     def get_limitation(job, members):
-        return assess_quality(create_history(job, lambda number: members), 1.05).limitation
+        return assess_quality(set_factor(job, 1.05), create_history(job, lambda number: members)).limitation
 
     assert "too few clients report a held-out loss, so" in get_limitation(JOBS["plain"], [None] * 3)
     small_job = MaskedJob(rounds=30, clients_per_round=5, privacy_epsilon=8).descriptor
     assert "privacy noise, so the self-pause cannot" in get_limitation(small_job, [create_member(2)] * 5)
     large_job = MaskedJob(10**6, PrivacyPolicy(), block_count=30, rounds=30, clients_per_round=100).descriptor
     assert "needs a rise of about 0." in get_limitation(large_job, [create_member(2)] * 100)
-    assert assess_quality([create_summary(1)], 1.05).limitation == "no two versions have been compared"
+    assert assess_quality(large_job, [create_summary(1)]).limitation == "no two versions have been compared"
 
 
 @job_parameter
 def test_a_job_whose_evaluations_end_keeps_its_last_gain_and_says_that_it_is_unchecked(job):
     members = [create_member(2, slope=slope) for slope in (-0.001, -0.099)]
     history = create_history(job, lambda number: members if number <= 30 else [members[0], None])
-    assert assess_quality(history[:30], 1.03).limitation is None
-    quality = assess_quality(history, 1.03)
+    assert assess_quality(job, history[:30]).limitation is None
+    quality = assess_quality(job, history)
     assert (quality.gain.first_version, quality.gain.version) == (28, 28) and "too few" in quality.limitation
 
 

@@ -341,7 +341,7 @@ class JobRunner:
             job = replace(job, timing=timing)
             job = transitions.record_cohorts(job, change.cohorts)
             job = transitions.record_version(job, version.manifest_digest, block_change, summaries)
-            quality = assess_quality(job.history, job.spec.divergence_factor, job.get_accepted_version())
+            quality = assess_quality(self.chain.descriptor, job.history, job.get_accepted_version())
             return replace(job, quality=quality)
 
         await self._store.update_job(self.job_id, record_commit)

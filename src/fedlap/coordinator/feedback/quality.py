@@ -67,10 +67,10 @@ def assess_comparison(job: JobDescriptor, statistics: RoundStatistics, update_co
 
 
 def assess_quality(
-    history: Sequence[RoundSummary], divergence_factor: float, accepted_version: int = 0
+    job: JobDescriptor, history: Sequence[RoundSummary], accepted_version: int = 0
 ) -> JobQuality:
     """An operator who resumed the job after a divergence has accepted the losses of `accepted_version`."""
-    rounds, margin = list_statistics(history), math.log(divergence_factor)
+    rounds, margin = list_statistics(history), math.log(job.spec.divergence_factor)
     total, recent = (
         [item for item in rounds if item.evaluation and item.evaluation.kind == kind]
         for kind in ("total", "recent")

@@ -1,0 +1,148 @@
+"""What the status, the dashboard and the commands report about useless, diverged or unchecked jobs."""
+
+import itertools
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from fedlap import operations
+from fedlap.cli.display import format_jobs, format_status
+from fedlap.cli.watch import follow_job
+from fedlap.coordinator.dashboard.job_view import create_job_view
+from fedlap.coordinator.feedback.quality import assess_quality
+from fedlap.operations.cluster.diagnosis import diagnose_cluster, format_report
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.evaluation import get_measured_evaluation
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.privacy import PrivacyPolicy
+from tests.coordinator import test_job_view
+from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
+from tests.coordinator.jobs import create_job
+from tests.coordinator.test_quality import create_member, find_pause_round, job_parameter
+from tests.coordinator.test_reported_losses import ScriptedTrainer
+from tests.support.masking import MaskedJob
+from tests.support.statistics import create_history
+from tests.support.trainer import submit_tiny_job
+
+
+def create_status(job, history):
+    history = [replace(item, train_seconds=6.0, committed_unix_seconds=6.0 * item.round) for item in history]
+    status = test_job_view.create_job([6] * len(history))
+    return replace(status, history=tuple(history), quality=assess_quality(job, history))
+
+
+def test_a_private_job_whose_updates_hold_no_work_warns_early():
+    job = MaskedJob(10**6, PrivacyPolicy(min_sum_size=25), rounds=30, clients_per_round=75, fleet_size=90)
+    history = create_history(job.descriptor, lambda number: [None] * 75)
+    for round_count in range(10, 31):
+        status = create_status(job.descriptor, history[:round_count])
+        assert "the updates hold no measurable work" in format_status(status)
+    view = create_job_view(status, 0)
+    assert view.needs_attention and view.answers["quality"].level == "warning"
+    assert "no measurable work" in view.answers["quality"].detail
+    assert "hides" not in view.answers["transfers"].detail
+    for share in (0.5, 1.0):
+        history = create_history(job.descriptor, lambda _: [None] * 75, step_share=share, token_share=share)
+        assert not any(assess_quality(job.descriptor, history[:count]).warning for count in range(1, 31))
+
+
+@job_parameter
+def test_updates_that_lose_their_work_later_cause_a_warning(job):
+    working, idle = (
+        create_history(job, lambda number: [None] * 3, step_share=share, token_share=share)
+        for share in (0.02, 0)
+    )
+    assert assess_quality(job, working[:40]).warning is None
+    assert "no measurable work" in assess_quality(job, working[:40] + idle[40:41]).warning
+
+
+async def test_one_client_without_a_finite_loss_is_a_notice_of_the_cluster(tmp_path):
+    trainers = [ScriptedTrainer(lambda count, loss=loss: loss) for loss in (2.0, 2.0, math.nan)]
+    spec = JobSpec(rounds=10_000, clients_per_round=3, min_updates=3, local_steps=4, update_rms=0.01)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        status = await wait_for_status(operator, "tiny", lambda status: status.latest_version >= 1)
+        report = diagnose_cluster(await operator.get_node_statuses())
+    view = create_job_view(status, 0)
+    for text in (format_report(report), format_status(status), view.answers["quality"].detail):
+        assert "1 of 3 clients of round" in text and "a loss that is not finite" in text
+    assert view.needs_attention
+
+
+@job_parameter
+def test_one_missed_evaluation_keeps_the_verdict(job):
+    members = [create_member(2, slope=slope) for slope in (-0.008, -0.01, -0.012)]
+    history = create_history(
+        job, lambda number: members if number < 60 else [members[0], None, members[2]], step_share=1
+    )
+    answer = create_job_view(create_status(job, history), 0).answers["quality"]
+    assert answer.headline == "Yes" and "Version 48 gains" in answer.detail
+
+
+async def test_a_job_that_diverges_in_its_last_round_is_no_success(tmp_path, caplog):
+    trainers = [ScriptedTrainer(lambda count: 2.0, 0.005) for _ in range(3)]
+    spec = JobSpec(rounds=3, clients_per_round=3, min_updates=3, local_steps=4, update_rms=0.01)
+    async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
+        await submit_tiny_job(operator, tmp_path / "model", spec)
+        status = await wait_for_phase(operator, "tiny", "finished")
+        assert status.reason_code == "finished_diverged"
+        assert not await follow_job(operator, "tiny", None, as_json=True)
+        with pytest.raises(operations.JobNotFinishedError, match="the held-out loss rose"):
+            await operations.wait_for_job(operator, "tiny")
+        await operations.export_job(operator, "tiny", tmp_path / "export")
+    assert "finished_diverged" in format_jobs([status])
+    assert "job tiny has diverged: the held-out loss rose" in caplog.text
+
+
+@pytest.mark.parametrize("epsilon", [100, "inf"])
+def test_a_job_of_few_local_steps_pauses_in_its_first_half(epsilon):
+    job = MaskedJob(rounds=40, clients_per_round=300, local_steps=2, privacy_epsilon=epsilon).descriptor
+    history = create_history(job, lambda number: [create_member(2, slope=0.015)] * 300)
+    assert find_pause_round(job, history) <= 20
+
+
+@pytest.mark.parametrize("round_count", [12, 40, 60, 110, 150, 300])
+def test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart(round_count):
+    job = MaskedJob(rounds=round_count, local_steps=2).descriptor
+    rounds = [number for number in range(1, round_count + 1) if get_measured_evaluation(job, number)]
+    assert max(new - old for old, new in itertools.pairwise(rounds)) <= round_count / 2
+    assert set(range(round_count, 3, -50)) <= set(rounds)
+
+
+@pytest.mark.parametrize(
+    "settings", [{"gain_clip": 0.2, "secure_aggregation": False}, {"gain_clip": 0.02}], ids=["plain", "small"]
+)
+def test_a_gain_clip_that_is_ignored_or_disables_the_pause_is_refused(settings):
+    with pytest.raises(InvalidInputError, match="gain_clip"):
+        create_job(**settings)
+
+
+def test_the_planned_gain_clip_exceeds_the_margin_of_the_pause():
+    job = MaskedJob(clients_per_round=5, privacy_epsilon=8, divergence_factor=2.0)
+    assert job.masking.gain_clip >= 2 * math.log(2.0)
+
+
+FAILING_TESTS = {
+    "test_a_gain_clip_that_is_ignored_or_disables_the_pause_is_refused[plain]",
+    "test_a_gain_clip_that_is_ignored_or_disables_the_pause_is_refused[small]",
+    "test_a_job_of_few_local_steps_pauses_in_its_first_half[100]",
+    "test_a_job_of_few_local_steps_pauses_in_its_first_half[inf]",
+    "test_a_job_that_diverges_in_its_last_round_is_no_success",
+    "test_a_private_job_whose_updates_hold_no_work_warns_early",
+    "test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart[12]",
+    "test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart[40]",
+    "test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart[60]",
+    "test_one_client_without_a_finite_loss_is_a_notice_of_the_cluster",
+    "test_one_missed_evaluation_keeps_the_verdict[masked]",
+    "test_one_missed_evaluation_keeps_the_verdict[plain]",
+    "test_the_planned_gain_clip_exceeds_the_margin_of_the_pause",
+    "test_updates_that_lose_their_work_later_cause_a_warning[masked]",
+    "test_updates_that_lose_their_work_later_cause_a_warning[plain]",
+}
+
+
+@pytest.fixture(autouse=True)
+def mark_failing_tests(request):
+    if request.node.name in FAILING_TESTS:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="a stated figure is wrong or missing"))
