@@ -77,3 +77,11 @@ def test_separate_parties_are_told_to_exchange_a_new_grant(root, name):
 def test_another_directory_is_refused_with_the_reason(root):
     with pytest.raises(NotFoundError, match="need no conversion"):
         run_upgrade(root / "backup")
+
+
+@pytest.mark.xfail(strict=True, reason="H1: no notice without a coordinator's data")
+def test_a_directory_without_the_data_of_its_nodes_announces_the_cancellations(root):
+    for path in root.glob("cluster/nodes/*/data"):
+        shutil.rmtree(path)
+    outputs = [run_upgrade(root / "cluster", *options).output for options in (["--check"], [], ["--check"])]
+    assert ["cancels every job" in output for output in outputs] == [True, True, False]

@@ -1,0 +1,82 @@
+"""The hourly cap, and the count of a fleet that has both profiles and an issuer."""
+
+import contextlib
+import random
+import shutil
+import sqlite3
+import time
+
+import pytest
+
+from fedlap.issuer.attestation import AttestedDevice
+from fedlap.issuer.config import IssuerSettings
+from fedlap.issuer.registry import DeviceRegistry
+from fedlap.operations.cluster.provisioning import create_access_profile
+from fedlap.operations.enrolment import issuers
+from fedlap.protocol.errors import UnavailableError
+from tests.issuer.fleet import Fleet
+from tests.revocations.test_list import SERVERS, run_nodes
+from tests.support.cluster import provision_cluster
+
+CAP = 20
+
+
+def open_registry(directory):
+    settings = IssuerSettings(listen_host="127.0.0.1", port=1, url="https://a", max_devices_per_hour=CAP)
+    return contextlib.closing(DeviceRegistry(directory / "devices.sqlite", settings))
+
+
+@pytest.mark.xfail(strict=True, reason="C8: a leaky bucket admits twice the cap")
+def test_no_hour_has_more_new_devices_than_the_cap(tmp_path):
+    generator, uptime_seconds, times = random.Random(0), 0, []
+    while uptime_seconds < 5 * 3600:
+        with open_registry(tmp_path) as registry:
+            try:
+                for _ in range(generator.randrange(9)):
+                    registry.admit_device(AttestedDevice(f"phone-{len(times)}"), False, None)
+                    times.append(uptime_seconds)
+            except UnavailableError as error:
+                assert 0 <= uptime_seconds + error.retry_after_seconds - times[-CAP] - 3600 <= 60
+            registry.add_uptime(seconds := generator.randrange(1, 300))
+            uptime_seconds += seconds
+    assert len(times) > 4 * CAP
+    assert min(later - earlier for earlier, later in zip(times, times[CAP:], strict=False)) >= 3600
+
+
+def test_rate_debt_of_release_0_5_0_counts_towards_the_hourly_cap(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "devices.sqlite")) as database, database:
+        database.execute("CREATE TABLE counters_v1 (id INTEGER PRIMARY KEY, content BLOB)")
+        database.execute("INSERT INTO counters_v1 VALUES (1, ?)", (b'{"rate_debt":18.5}',))
+    with open_registry(tmp_path) as registry:
+        registry.admit_device(AttestedDevice("a"), False, None)
+    with open_registry(tmp_path) as registry:
+        with pytest.raises(UnavailableError, match="max_devices_per_hour"):
+            registry.admit_device(AttestedDevice("b"), False, None)
+        registry.add_uptime(3660)
+        registry.admit_device(AttestedDevice("b"), False, None)
+
+
+@pytest.mark.xfail(strict=True, reason="C8: a device with a profile counts twice")
+async def test_device_with_a_profile_counts_once(tmp_path, monkeypatch):
+    provision_cluster(tmp_path)
+    for name in "abcd":
+        create_access_profile(tmp_path, "device", name)
+    earlier_time = time.time() - 7200
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: earlier_time)
+        create_access_profile(tmp_path, "device", "expired", 3600)
+    fleet = Fleet(tmp_path)
+
+    async with run_nodes(tmp_path, *SERVERS):
+        async with fleet.run_issuer():
+            profiles = {name: await fleet.enrol_device(name) for name in ("a", "b", "c", "expired", "e")}
+            await fleet.wait_for_enrolled_count(6)
+            await issuers.revoke_devices(tmp_path, ["c"])
+            await fleet.wait_for_enrolled_count(5)
+        shutil.rmtree(fleet.issuer_directory / "data")
+        async with fleet.run_issuer():
+            await fleet.wait_for_enrolled_count(5)
+            for name in ("a", "b", "expired", "e"):
+                await fleet.enrol_device(name, profiles[name].privacy.credential)
+            await fleet.enrol_device("f")
+            await fleet.wait_for_enrolled_count(6)
