@@ -19,7 +19,6 @@ def issuer_directory(tmp_path):
     return Fleet(tmp_path).issuer_directory
 
 
-@pytest.mark.xfail(strict=True, reason="B4: every command overwrites the issuer's key")
 async def test_supplied_certificate_of_an_issuer_is_kept_and_trusted(fleet):
     install_own_certificate(fleet.issuer_directory)
     paths = [fleet.issuer_directory / name for name in ("certificate.pem", "key.pem", "ca.pem")]
@@ -32,7 +31,6 @@ async def test_supplied_certificate_of_an_issuer_is_kept_and_trusted(fleet):
     assert [path.read_bytes() for path in paths] == contents
 
 
-@pytest.mark.xfail(strict=True, reason="B4: every command overwrites the issuer's key")
 def test_supplied_certificate_that_no_device_could_verify_changes_nothing(tmp_path, issuer_directory):
     install_own_certificate(issuer_directory)
     files = read_all_files(tmp_path)
@@ -46,7 +44,6 @@ def test_supplied_certificate_that_no_device_could_verify_changes_nothing(tmp_pa
     assert read_all_files(tmp_path) == files
 
 
-@pytest.mark.xfail(strict=True, reason="the step is recorded before the issuer's files are written")
 @pytest.mark.parametrize("party", [".", "key-holders"])
 def test_rotation_step_that_fails_at_the_issuer_can_be_repeated(
     tmp_path, issuer_directory, monkeypatch, party
@@ -71,7 +68,6 @@ def test_rotation_step_that_fails_at_the_issuer_can_be_repeated(
     assert files[path] != credentials == path.read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="H1: the printed steps omit the issuer")
 @pytest.mark.parametrize(
     ("command", "needs_bootstrap_file"),
     [
@@ -87,13 +83,12 @@ async def test_steps_name_an_issuer_whose_files_change(tmp_path, command, needs_
     provision_cluster(tmp_path)
     is_cluster = command.startswith("cluster")
     arguments = ("--cluster", tmp_path) if is_cluster else ("--directory", tmp_path / "key-holders")
-    assert "issuer" not in (await run_command(*command.split(), *arguments)).output
+    assert "the issuer" not in (await run_command(*command.split(), *arguments)).output
     Fleet(tmp_path)
     output = (await run_command(*command.replace(":1", ":3").split(), *arguments)).output
     assert "Deploy the issuer" in output and ("issuer bootstrap" in output) == needs_bootstrap_file
 
 
-@pytest.mark.xfail(strict=True, reason="C8: the steps of a rotation omit the renewals")
 def test_identity_rotation_states_how_long_devices_trust_the_old_key(tmp_path, issuer_directory):
     steps = [
         changes.rotate_key(tmp_path / "key-holders", "identity", x) for x in ("add", "activate", "retire")

@@ -79,7 +79,6 @@ def test_another_directory_is_refused_with_the_reason(root):
         run_upgrade(root / "backup")
 
 
-@pytest.mark.xfail(strict=True, reason="H1: no notice without a coordinator's data")
 def test_a_directory_without_the_data_of_its_nodes_announces_the_cancellations(root):
     for path in root.glob("cluster/nodes/*/data"):
         shutil.rmtree(path)

@@ -217,7 +217,8 @@ def set_public_url(
     from fedlap.operations.cluster import changes
 
     changes.set_public_url(cluster, public_url or None)
-    typer.echo(f"{REDEPLOY_INSTRUCTION} Clients need new profiles.")
+    steps = changes.list_issuer_steps(cluster, needs_bootstrap_file=True)
+    typer.echo(" ".join([REDEPLOY_INSTRUCTION, "Clients need new profiles.", *steps]))
 
 
 @app.command("add-key-holders")
@@ -236,7 +237,7 @@ def add_key_holders(
     cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Create key holders for a cluster that has none, or connect it to another organisation's."""
-    from fedlap.operations.cluster import provisioning
+    from fedlap.operations.cluster import changes, provisioning
     from fedlap.operations.custody import key_holders as setup
 
     options = setup.PolicyOptions(
@@ -251,7 +252,9 @@ def add_key_holders(
         raise typer.BadParameter("with --grant, the key holders choose their own addresses and policy")
     else:
         setup.connect_key_holders(cluster, grant)
-    typer.echo(f"{REDEPLOY_INSTRUCTION}\nIf these key holders are new, they must enrol the clients.")
+    steps = [] if grant else changes.list_issuer_steps(cluster, needs_bootstrap_file=True)
+    typer.echo(" ".join([REDEPLOY_INSTRUCTION, *steps]))
+    typer.echo("If these key holders are new, they must enrol the clients.")
 
 
 @app.command("drain")
@@ -287,7 +290,7 @@ def renew_credentials(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> Non
     from fedlap.operations.cluster import changes
 
     changes.renew_credentials(cluster)
-    typer.echo(REDEPLOY_INSTRUCTION)
+    typer.echo(" ".join([REDEPLOY_INSTRUCTION, *changes.list_issuer_steps(cluster)]))
 
 
 @app.command("backup")

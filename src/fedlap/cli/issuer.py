@@ -80,7 +80,7 @@ def configure_issuer(
     url: UrlOption = None,
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
-    """Change the given settings, and renew the issuer's certificate."""
+    """Change the given settings, and renew the issuer's certificate and its list of profiles."""
     from fedlap.operations.enrolment import issuers
 
     issuers.configure_issuer(directory, **_collect_settings(max_devices, max_devices_per_hour, hours, url))

@@ -163,12 +163,14 @@ def set_policy(
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Change the given parts of the policy. A client follows it once it is enrolled again."""
+    from fedlap.operations.cluster.changes import list_issuer_steps
     from fedlap.operations.custody.key_holders import PolicyOptions, change_policy, describe_policy
 
     options = PolicyOptions(
         min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
     )
-    typer.echo(f"{describe_policy(change_policy(directory, options))}\n{_REDEPLOY_INSTRUCTION}")
+    typer.echo(describe_policy(change_policy(directory, options)))
+    typer.echo(" ".join([_REDEPLOY_INSTRUCTION, *list_issuer_steps(directory)]))
     typer.echo("Every job that it forbids is then refused, or paused if it runs.")
     typer.echo("Clients keep the previous policy until `fedlap key-holder enrol` enrols them again.")
     typer.echo(

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedlap.issuer.config import is_issuer_directory
+from fedlap.issuer.config import SETTINGS_FILE_NAME, IssuerSettings
 from fedlap.operations.cluster.addresses import (
     DEFAULT_BASE_PORT,
     choose_listen_host,
@@ -18,12 +18,12 @@ from fedlap.operations.cluster.addresses import (
     parse_site,
     parse_sites,
 )
-from fedlap.operations.cluster.node_certificates import has_external_certificate
+from fedlap.operations.cluster.node_certificates import CertificateFiles, has_external_certificate
 from fedlap.operations.cluster.provisioning import (
     KEY_HOLDER_DIRECTORY_NAME,
     KEY_HOLDER_GRANT_NAME,
     create_cluster_directory,
-    get_issuer_owner,
+    find_issuer,
     get_node_directory,
     has_topology,
     is_inside_cluster,
@@ -37,6 +37,7 @@ from fedlap.operations.cluster.provisioning import (
 from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holders import PolicyOptions, plan_key_holders
 from fedlap.operations.enrolment.enrolment_registry import record_revocation
+from fedlap.operations.enrolment.issuer_files import get_certificate_files
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, PeerConfig, load_node_config, update_node_settings
 from fedlap.security.authority import Authority, KeyKind, RotationStep
@@ -44,6 +45,7 @@ from fedlap.security.machines import ISSUER_NAME
 from fedlap.security.pem_files import read_public_key
 from fedlap.security.roles import USER_ROLES
 from fedlap.security.tokens import AUDIENCE, TokenKey, load_public_key
+from fedlap.storage.toml_files import load_toml_file
 
 _EXTERNAL_KEY_STEPS = (
     "which you supplied and no rotation replaces. Clients check no certificate revocation, so give each node "
@@ -59,6 +61,7 @@ _KEY_HOLDER_ROTATION_STEPS = {
     ("certificate", "retire"): "Then {grant_step}: the cluster's nodes trust the old key until then.",
     ("token", "activate"): "Before the next step, enrol every client again, and {grant_step}.",
 }
+_RENEWAL_STEPS = (("identity", "add"), ("identity", "retire"), ("token", "activate"))
 
 
 def create_cluster(
@@ -182,6 +185,8 @@ def replace_node(
             "Copy the other key holders' directories and restart them one at a time. "
             f"Then {describe_grant_step(directory)}."
         ]
+    if new_peer != old_peer and role != "aggregator":
+        steps += list_issuer_steps(directory, role == "coordinator" and not topology.public_url)
     revoke_command = "key-holder revoke" if role == "key_holder" else "token revoke"
     steps.append(f"Revoke its earlier machines: `fedlap {revoke_command} {entry}`.")
     if role == "key_holder":
@@ -199,6 +204,14 @@ def replace_node(
     if has_external_certificate(load_node_config(node_directory), authority):
         steps.append(f"If the old machine was stolen, it has this node's key.pem, {_EXTERNAL_KEY_STEPS}")
     return [f"Make sure that the old {node_id} is stopped and cannot start again.", *steps]
+
+
+def list_issuer_steps(directory: Path, needs_bootstrap_file: bool = False) -> list[str]:
+    """Return how the issuer of `directory`, if any, and its devices learn of a change."""
+    if find_issuer(directory) is None:
+        return []
+    bootstrap_step = "Give every device a new file from `fedlap issuer bootstrap`, and restart its client."
+    return ["Deploy the issuer too.", *[bootstrap_step] * needs_bootstrap_file]
 
 
 def describe_grant_step(directory: Path) -> str:
@@ -270,13 +283,14 @@ def rotate_key(directory: Path, kind: KeyKind, step: RotationStep) -> str:
     topology = load_topology(directory)
     authority = load_authority(directory).rotate_key(kind, step)
     write_cluster(directory, topology, authority)
-    instructions = _describe_next_step(directory, topology, authority, kind, step)
-    if not is_issuer_directory(get_node_directory(get_issuer_owner(directory), ISSUER_NAME)):
-        return instructions
-    issuer_step = "Deploy the issuer too."
-    if kind == "certificate" and step != "activate":
-        issuer_step += " Give every device a new file from `fedlap issuer bootstrap`, and restart its client."
-    return f"{issuer_step} {instructions}"
+    steps = list_issuer_steps(directory, kind == "certificate" and step != "activate")
+    if (path := find_issuer(directory)) and (kind, step) in _RENEWAL_STEPS:
+        hours = load_toml_file(path / SETTINGS_FILE_NAME, IssuerSettings).lifetime_seconds / 3600
+        steps.append(
+            f"Its devices then enrol again by themselves: within {hours:g} hours, or as soon as a node or a "
+            "job needs the new key."
+        )
+    return " ".join([*steps, _describe_next_step(directory, topology, authority, kind, step)])
 
 
 def _describe_next_step(
@@ -286,7 +300,11 @@ def _describe_next_step(
     warning = ""
     if (kind, step) == ("certificate", "retire"):
         configs = [load_node_config(get_node_directory(directory, peer.node_id)) for peer in topology.peers]
-        if node_ids := [config.node_id for config in configs if has_external_certificate(config, authority)]:
+        files: list[CertificateFiles] = [
+            *configs,
+            get_certificate_files(get_node_directory(directory, ISSUER_NAME)),
+        ]
+        if node_ids := [item.node_id for item in files if has_external_certificate(item, authority)]:
             warning = (
                 f" If this directory was stolen, it has the key.pem of {', '.join(node_ids)}, "
                 f"{_EXTERNAL_KEY_STEPS}"

@@ -5,12 +5,12 @@ import ssl
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import product
 from pathlib import Path
+from typing import Protocol
 
 from cryptography import x509
 from OpenSSL import SSL
 
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.runtime.config import NodeConfig
 from fedlap.security.authority import Authority
 from fedlap.security.certificates import encode_certificates, issue_certificate, load_certificates
 from fedlap.security.manifest_signatures import get_fingerprint
@@ -24,8 +24,21 @@ _MAX_FLIGHT_BYTES = 2**20
 _UNTRUSTED_CODES = (2, 18, 19, 20, 21)  # OpenSSL's X509_V_ERR values for a chain without a trusted root.
 
 
+class CertificateFiles(Protocol):
+    """Those of a node or of an issuer."""
+
+    @property
+    def node_id(self) -> str: ...
+    @property
+    def ca_path(self) -> Path: ...
+    @property
+    def certificate_path(self) -> Path: ...
+    @property
+    def key_path(self) -> Path: ...
+
+
 def validate_certificate_files(
-    configs: Sequence[NodeConfig], hosts: Mapping[str, Iterable[str]], authority: Authority
+    configs: Sequence[CertificateFiles], hosts: Mapping[str, Iterable[str]], authority: Authority
 ) -> None:
     """Raise InvalidInputError unless every node can verify each supplied certificate for its `hosts`."""
     bundle = build_trust_bundle(configs, authority)
@@ -68,13 +81,13 @@ def _simulate_handshake(server_context: SSL.Context, client_context: ssl.SSLCont
     client.do_handshake()
 
 
-def has_external_certificate(config: NodeConfig, authority: Authority) -> bool:
+def has_external_certificate(config: CertificateFiles, authority: Authority) -> bool:
     """Return whether the node has a certificate that `authority` did not issue."""
     own_names = [certificate.subject for certificate in _list_own_authorities(authority)]
     return any(leaf.issuer not in own_names for leaf in _read_certificates(config.certificate_path)[:1])
 
 
-def build_trust_bundle(configs: Sequence[NodeConfig], authority: Authority) -> str:
+def build_trust_bundle(configs: Sequence[CertificateFiles], authority: Authority) -> str:
     """Return the authorities that verify all nodes: the cluster's, and those beside external certificates.
 
     An authority that every node trusts is included too, because certificates from it are about to follow.
@@ -90,7 +103,7 @@ def build_trust_bundle(configs: Sequence[NodeConfig], authority: Authority) -> s
 
 
 def write_node_certificates(
-    config: NodeConfig, hosts: Iterable[str], authority: Authority, trust_bundle: str
+    config: CertificateFiles, hosts: Iterable[str], authority: Authority, trust_bundle: str
 ) -> None:
     """Issue a certificate for `hosts`, and replace the cluster's part of ca.pem with `trust_bundle`."""
     current = _read_certificates(config.ca_path)
@@ -120,7 +133,7 @@ def _list_own_authorities(authority: Authority) -> list[x509.Certificate]:
     return load_certificates(authority.ca_certificate + authority.retired_certificates)
 
 
-def _list_external_authorities(config: NodeConfig, authority: Authority) -> list[x509.Certificate]:
+def _list_external_authorities(config: CertificateFiles, authority: Authority) -> list[x509.Certificate]:
     """Return those that the operator put into this node's ca.pem, and the issuers of its certificate."""
     own_authorities, certificates = _list_own_authorities(authority), _read_certificates(config.ca_path)
     text = config.ca_path.read_text(errors="replace") if certificates else ""
@@ -139,7 +152,7 @@ def _format_copy_marker(certificate: x509.Certificate) -> str:
     return f"# Kept while another node's ca.pem has it: {get_fingerprint(certificate)}\n"
 
 
-def _is_replaced_by_operator(config: NodeConfig, authority: Authority) -> bool:
+def _is_replaced_by_operator(config: CertificateFiles, authority: Authority) -> bool:
     """Return whether ca.pem has only the operator's authorities, so that no command changes it."""
     return [] != _read_certificates(config.ca_path) == _list_external_authorities(config, authority)
 

@@ -24,7 +24,11 @@ from fedlap.operations.cluster.topology import TOPOLOGY_FILE_NAME, Topology, rea
 from fedlap.operations.custody.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.enrolment.enrolment_registry import list_revocations, load_enrolments
 from fedlap.operations.enrolment.enrolment_report import UNSENT_COUNT_WARNING, send_enrolments
-from fedlap.operations.enrolment.issuer_files import PartyDefinition, write_issuer_files
+from fedlap.operations.enrolment.issuer_files import (
+    PartyDefinition,
+    validate_issuer_files,
+    write_issuer_files,
+)
 from fedlap.operations.os_errors import convert_os_errors
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.protocol.issuer_messages import Scope
@@ -166,8 +170,8 @@ def write_cluster(directory: Path, topology: Topology, authority: Authority) -> 
     token = authority.create_token_issuer().issue_token("operator", subject)
     urls = tuple(peer.url for peer in topology.coordinators)
     write_access_profile(profile_path, AccessProfile(urls, trust_bundle, token))
+    refresh_issuer(directory, PartyDefinition(directory, topology, authority, trust_bundle))
     _write_definition(directory, topology, authority)
-    refresh_issuer(directory)
 
 
 def get_issuer_owner(directory: Path) -> Path:
@@ -182,16 +186,28 @@ def load_parties(directory: Path) -> dict[Scope, PartyDefinition]:
     for path in (directory, *filter(has_topology, [directory / KEY_HOLDER_DIRECTORY_NAME])):
         topology, authority = load_topology(path), load_authority(path)
         bundle = build_trust_bundle(_load_node_configs(path, topology), authority)
-        scope: Scope = "credential" if topology.key_holder_policy else "token"
-        parties[scope] = PartyDefinition(path, topology, authority, bundle)
+        parties[_get_scope(topology)] = PartyDefinition(path, topology, authority, bundle)
     return parties
 
 
-def refresh_issuer(directory: Path) -> None:
-    """Give the issuer of `directory`, if it has one, the current keys and policy."""
-    directory = get_issuer_owner(directory)
-    if is_issuer_directory(path := get_node_directory(directory, ISSUER_NAME)):
-        write_issuer_files(path, load_authority(directory), load_parties(directory))
+def _get_scope(topology: Topology) -> Scope:
+    return "credential" if topology.key_holder_policy else "token"
+
+
+def find_issuer(directory: Path) -> Path | None:
+    """Return the directory of the issuer that serves the party in `directory`."""
+    path = get_node_directory(get_issuer_owner(directory), ISSUER_NAME)
+    return path if is_issuer_directory(path) else None
+
+
+def refresh_issuer(directory: Path, changed_party: PartyDefinition | None = None) -> None:
+    """Give the issuer of `directory`, if any, the stored keys and policy, or those of `changed_party`."""
+    if path := find_issuer(directory):
+        parties = load_parties(get_issuer_owner(directory))
+        if changed_party is not None:
+            parties[_get_scope(changed_party.topology)] = changed_party
+        owner = parties.get("token") or parties["credential"]
+        write_issuer_files(path, owner.authority, parties)
 
 
 def validate_directory(
@@ -207,6 +223,9 @@ def validate_directory(
         peer = new_topology.get_peer(config.node_id)
         hosts[peer.node_id] = _list_hosts(peer, peer.url if peer.node_id == moved_id else config.url)
     validate_certificate_files(configs, hosts, authority)
+    if path := find_issuer(directory):
+        owner = get_issuer_owner(directory)
+        validate_issuer_files(path, authority if owner == directory else load_authority(owner))
 
 
 def _list_hosts(peer: PeerConfig, advertised_url: str) -> list[str]:

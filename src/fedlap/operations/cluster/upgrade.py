@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 _DEPLOYMENT_STEP = (
     "Copy each node's directory, without its `data`, over the one on its host, and start all nodes."
 )
+_CANCELLATION_NOTICE = "The first start cancels every job that has not ended."
 _KEY_HOLDER_STEP = (
     "Clients refuse every job of a cluster without key holders: run `fedlap cluster add-key-holders`, "
     "and `fedlap key-holder enrol` for the clients."
@@ -44,10 +45,11 @@ def upgrade_directory(directory: Path, *, is_check: bool = False) -> UpgradeRepo
     root = _find_root(directory)
     configs = [load_node_config(directory)] if root is None else _load_node_configs(root)
     changes = [] if root is None else list_credential_changes(root)
-    notices, steps = list(_describe_cancellations(configs)), []
+    is_outdated = bool(changes) if root else not has_current_format(configs[0].credentials_path)
+    notices, steps = list(_describe_cancellations(configs, is_outdated)), []
     is_current = not (is_check and changes)
     if root is None:
-        if not has_current_format(configs[0].credentials_path):
+        if is_outdated:
             is_current = False
             steps.append(
                 f"{configs[0].node_id} needs new credentials: run `fedlap upgrade` on the directory that has "
@@ -115,9 +117,12 @@ def _lock_nodes(configs: Sequence[NodeConfig]) -> Iterator[None]:
         yield
 
 
-def _describe_cancellations(configs: Sequence[NodeConfig]) -> Iterator[str]:
+def _describe_cancellations(configs: Sequence[NodeConfig], is_outdated: bool) -> Iterator[str]:
     """Name the jobs that the first leader will cancel, as far as a coordinator's data is on this host."""
     directories = [config.data_directory for config in configs if config.role == "coordinator"]
+    if is_outdated and directories and not any(map(Path.exists, directories)):
+        yield f"{_CANCELLATION_NOTICE} To list them, run `fedlap upgrade --check` on a coordinator's host."
+        return
     try:
         if not (records := {path: state_files.read_record(path) for path in directories}):
             return
@@ -131,4 +136,4 @@ def _describe_cancellations(configs: Sequence[NodeConfig]) -> Iterator[str]:
                     f"`fedlap job submit JOB_FILE --from {job.job_id}`."
                 )
     except (FedlapError, OSError) as error:  # A replica repairs its data when it starts.
-        yield f"The first start cancels every job that has not ended. They cannot be listed: {error}"
+        yield f"{_CANCELLATION_NOTICE} They cannot be listed: {error}"

@@ -7,6 +7,11 @@ from typing import NamedTuple
 import yarl
 
 from fedlap.issuer.config import SETTINGS_FILE_NAME, IssuerCredentials, IssuerSettings, Party
+from fedlap.operations.cluster.node_certificates import (
+    build_trust_bundle,
+    has_external_certificate,
+    validate_certificate_files,
+)
 from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holder_access import create_enrolment
 from fedlap.protocol.issuer_messages import Scope
@@ -14,6 +19,7 @@ from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.security.authority import Authority, derive_issuer_key
 from fedlap.security.certificates import issue_certificate
+from fedlap.security.machines import ISSUER_NAME
 from fedlap.security.tokens import TokenKey
 from fedlap.storage.durable import SECRET_FILE_MODE, write_output_files
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
@@ -26,14 +32,49 @@ class PartyDefinition(NamedTuple):
     trust_bundle: str
 
 
+class _CertificateFiles(NamedTuple):
+    node_id: str
+    ca_path: Path
+    """It exists only if the operator supplies the certificate."""
+    certificate_path: Path
+    key_path: Path
+
+
+def get_certificate_files(directory: Path) -> _CertificateFiles:
+    return _CertificateFiles(
+        ISSUER_NAME, *(directory / name for name in ("ca.pem", "certificate.pem", "key.pem"))
+    )
+
+
+def build_issuer_bundle(directory: Path, authority: Authority) -> str:
+    """Return the authorities that verify the issuer in `directory`."""
+    return build_trust_bundle([get_certificate_files(directory)], authority)
+
+
+def _read_host(directory: Path, settings: IssuerSettings | None = None) -> str:
+    settings = settings or load_toml_file(directory / SETTINGS_FILE_NAME, IssuerSettings)
+    return (yarl.URL(settings.url).raw_host or "").rstrip(".")
+
+
+def validate_issuer_files(
+    directory: Path, authority: Authority, settings: IssuerSettings | None = None
+) -> None:
+    """Raise InvalidInputError for an invalid issuer.toml, or a supplied certificate that no device accepts.
+
+    `settings` are about to replace issuer.toml.
+    """
+    hosts = {ISSUER_NAME: [_read_host(directory, settings)]}
+    validate_certificate_files([get_certificate_files(directory)], hosts, authority)
+
+
 def write_issuer_files(
     directory: Path, authority: Authority, parties: Mapping[Scope, PartyDefinition]
 ) -> None:
     """`directory` is the issuer's own, inside the one that has `authority`."""
-    host = yarl.URL(load_toml_file(directory / SETTINGS_FILE_NAME, IssuerSettings).url).raw_host or ""
-    certificate = issue_certificate(authority.rings["certificate"].active_key, "issuer", [host.rstrip(".")])
-    contents = {"certificate.pem": certificate.public, "key.pem": certificate.private}
-    write_output_files({directory / name: text.encode() for name, text in contents.items()}, SECRET_FILE_MODE)
+    if not has_external_certificate(files := get_certificate_files(directory), authority):
+        key = issue_certificate(authority.rings["certificate"].active_key, "issuer", [_read_host(directory)])
+        contents = {files.certificate_path: key.public.encode(), files.key_path: key.private.encode()}
+        write_output_files(contents, SECRET_FILE_MODE)
     enrolment, sample_key = Enrolment(), ""
     if (holders := parties.get("credential")) and (policy := holders.topology.key_holder_policy):
         enrolment, sample_key = create_enrolment(policy, holders.authority), holders.authority.sample_key

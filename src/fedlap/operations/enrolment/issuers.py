@@ -14,6 +14,7 @@ from fedlap.operations.cluster import provisioning
 from fedlap.operations.cluster.addresses import choose_listen_host
 from fedlap.operations.cluster.host_names import normalise_url, parse_address
 from fedlap.operations.enrolment.client_lists import validate_device_name
+from fedlap.operations.enrolment.issuer_files import build_issuer_bundle, validate_issuer_files
 from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -34,8 +35,7 @@ _TIMEOUT_SECONDS = 20.0
 
 
 def find_issuer_directory(directory: Path) -> Path:
-    path = provisioning.get_node_directory(provisioning.get_issuer_owner(directory), ISSUER_NAME)
-    if not config.is_issuer_directory(path):
+    if (path := provisioning.find_issuer(directory)) is None:
         raise NotFoundError(f"{directory} has no issuer; create one with `fedlap issuer init`")
     return path
 
@@ -77,7 +77,11 @@ def _write_settings(directory: Path, path: Path, document: dict[str, Any]) -> No
         raise InvalidInputError(
             "only the key holders' issuer has caps, because only they replicate its count"
         )
-    write_toml_file(path / config.SETTINGS_FILE_NAME, replace(settings, url=normalise_url(settings.url)))
+    settings = replace(settings, url=normalise_url(settings.url))
+    validate_issuer_files(
+        path, provisioning.load_authority(provisioning.get_issuer_owner(directory)), settings
+    )
+    write_toml_file(path / config.SETTINGS_FILE_NAME, settings)
     provisioning.refresh_issuer(directory)
 
 
@@ -132,13 +136,17 @@ def distrust_attester(directory: Path, name: str) -> None:
     _change_settings(directory, trusted=msgspec.to_builtins(trusted))
 
 
+def _load_address(directory: Path) -> IssuerAddress:
+    authority = provisioning.load_authority(provisioning.get_issuer_owner(directory))
+    bundle = build_issuer_bundle(find_issuer_directory(directory), authority)
+    return IssuerAddress(load_issuer_settings(directory).url, bundle)
+
+
 def write_bootstrap_file(directory: Path, path: Path) -> BootstrapFile:
     """Write the sections of the parties in `directory`. Another party's section in `path` is kept."""
     directory = provisioning.get_issuer_owner(directory)
     content = load_toml_file(path, BootstrapFile) if path.exists() else BootstrapFile()
-    issuer = IssuerAddress(
-        load_issuer_settings(directory).url, provisioning.load_authority(directory).ca_certificate
-    )
+    issuer = _load_address(directory)
     for _, topology, _, trust_bundle in provisioning.load_parties(directory).values():
         if topology.key_holder_policy is not None:
             content = replace(content, key_holders=KeyHolderSection(issuer, topology.key_holder_policy))
@@ -223,12 +231,11 @@ def _load_credentials(directory: Path) -> config.IssuerCredentials:
 
 
 async def _call_issuer(directory: Path, method: str, path: str, message: object = None) -> api.IssuerStatus:
-    url = load_issuer_settings(directory).url + path
+    address = _load_address(directory)
     token = TokenIssuer(_load_credentials(directory).administration_key).issue_token(
         "operator", "operator", 86_400
     )
-    authority = provisioning.load_authority(provisioning.get_issuer_owner(directory))
-    async with HttpClient(create_client_context(authority.ca_certificate), token) as http:
+    async with HttpClient(create_client_context(address.ca_certificate), token) as http:
         return await http.request_json(
-            method, url, message, api.IssuerStatus, timeout_seconds=_TIMEOUT_SECONDS
+            method, address.url + path, message, api.IssuerStatus, timeout_seconds=_TIMEOUT_SECONDS
         )
