@@ -26,7 +26,6 @@ def open_registry(directory):
     return contextlib.closing(DeviceRegistry(directory / "devices.sqlite", settings))
 
 
-@pytest.mark.xfail(strict=True, reason="C8: a leaky bucket admits twice the cap")
 def test_no_hour_has_more_new_devices_than_the_cap(tmp_path):
     generator, uptime_seconds, times = random.Random(0), 0, []
     while uptime_seconds < 5 * 3600:
@@ -56,7 +55,6 @@ def test_rate_debt_of_release_0_5_0_counts_towards_the_hourly_cap(tmp_path):
         registry.admit_device(AttestedDevice("b"), False, None)
 
 
-@pytest.mark.xfail(strict=True, reason="C8: a device with a profile counts twice")
 async def test_device_with_a_profile_counts_once(tmp_path, monkeypatch):
     provision_cluster(tmp_path)
     for name in "abcd":
@@ -69,9 +67,11 @@ async def test_device_with_a_profile_counts_once(tmp_path, monkeypatch):
 
     async with run_nodes(tmp_path, *SERVERS):
         async with fleet.run_issuer():
-            profiles = {name: await fleet.enrol_device(name) for name in ("a", "b", "c", "expired", "e")}
-            await fleet.wait_for_enrolled_count(6)
+            profiles = {name: await fleet.enrol_device(name) for name in ("a", "b", "c", "expired")}
+            await fleet.wait_for_enrolled_count(5)
             await issuers.revoke_devices(tmp_path, ["c"])
+            await fleet.wait_for_enrolled_count(4)
+            profiles["e"] = await fleet.enrol_device("e")
             await fleet.wait_for_enrolled_count(5)
         shutil.rmtree(fleet.issuer_directory / "data")
         async with fleet.run_issuer():

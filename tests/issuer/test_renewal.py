@@ -28,7 +28,6 @@ def write_device_file(path, day_count):
     path.write_text(device.chain + encode_private_key(device.key))
 
 
-@pytest.mark.xfail(strict=True, reason="C8: the device's certificate is read once")
 async def test_each_renewal_reads_the_device_files_again(fleet, tmp_path):
     path = tmp_path / "device.pem"
     bootstrap = load_bootstrap(fleet.bootstrap_path, functools.partial(load_device_key, path, path))
@@ -47,7 +46,6 @@ async def test_each_renewal_reads_the_device_files_again(fleet, tmp_path):
     assert await asyncio.wait_for(ProfileRenewer(bootstrap, tmp_path / "a").load_profile(), 60) == profile
 
 
-@pytest.mark.xfail(strict=True, reason="the stored profile has no checksum")
 @pytest.mark.parametrize("has_checksum", [True, False])
 @pytest.mark.parametrize("text", [b"\\nMI", b"https://127", b'"min_sum_size":5'])
 async def test_flipped_bit_of_a_stored_profile_changes_no_server_or_limit(
@@ -72,7 +70,6 @@ async def test_flipped_bit_of_a_stored_profile_changes_no_server_or_limit(
     assert (profile.token == expected.token) != has_checksum
 
 
-@pytest.mark.xfail(strict=True, reason="a record is recognised by one key")
 def test_training_record_with_a_corrupt_key_is_no_foreign_file(tmp_path):
     (tmp_path / "lock").touch()
     (tmp_path / "training.json").write_text(
@@ -82,7 +79,6 @@ def test_training_record_with_a_corrupt_key_is_no_foreign_file(tmp_path):
     assert (tmp_path / "training.json").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="C8: a rotation and a lost disk make every device a new one")
 @pytest.mark.parametrize("kind", ["token", "certificate"])
 async def test_enrolled_device_is_not_new_after_a_rotation_and_a_lost_disk(tmp_path, kind):
     provision_cluster(tmp_path)
@@ -105,7 +101,6 @@ async def test_enrolled_device_is_not_new_after_a_rotation_and_a_lost_disk(tmp_p
     assert (status.device_count, status.lost_count) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="C8: an unknown identity key causes no renewal")
 async def test_devices_renew_for_a_job_of_a_new_identity_key(tmp_path):
     provision_cluster(directory := tmp_path / "cluster")
     fleet, received = Fleet(directory), []

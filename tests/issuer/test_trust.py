@@ -2,18 +2,22 @@
 
 import datetime
 import time
+from pathlib import Path
 
 import jwt
 import pytest
 from cryptography import x509
+from cryptography.hazmat.bindings.openssl.binding import Binding
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, padding, rsa
 
 from fedlap.client import AttestationToken, DeviceKey
+from fedlap.issuer.chains import ChainError, ChainVerifier
 from fedlap.operations.cluster import changes
 from fedlap.operations.enrolment import issuers
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
-from fedlap.security.certificates import encode_certificates
+from fedlap.security.certificates import encode_certificates, load_certificates
+from fedlap.security.pem_files import read_certificates
 from fedlap.security.signing_keys import encode_public_key, get_signature_parameters
 from tests.issuer.fleet import SERVICE, run_command
 from tests.support.attestation import CertifiedKey, Service
@@ -57,7 +61,6 @@ def trust_text(fleet, name, text):
     issuers.trust_attester(fleet.directory, name, path)
 
 
-@pytest.mark.xfail(strict=True, reason="C8: the issuer enforces the profile of the Web PKI")
 async def test_chains_outside_the_web_pki_profile_enrol(fleet):
     pss = padding.PSS(padding.MGF1(hashes.SHA256()), padding.PSS.MAX_LENGTH)
     chains = [
@@ -74,7 +77,6 @@ async def test_chains_outside_the_web_pki_profile_enrol(fleet):
         assert (await fleet.get_status()).device_count == len(chains)
 
 
-@pytest.mark.xfail(strict=True, reason="C8: the issuer reports the last root's reason")
 async def test_invalid_chain_is_refused_with_the_reason_of_its_own_root(fleet):
     chains = {
         "permitted subtree": create_chain("a", extensions=((), [restrict_names(OTHER_MAKER)], ())),
@@ -92,7 +94,6 @@ async def test_invalid_chain_is_refused_with_the_reason_of_its_own_root(fleet):
         assert (await fleet.get_status()).device_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="C8: `issuer trust` stores a root unchecked")
 async def test_root_that_can_enrol_no_device_is_refused_with_the_cause(fleet):
     roots = {
         "expired": CertifiedKey(day_count=-1).certificate,
@@ -107,6 +108,23 @@ async def test_root_that_can_enrol_no_device_is_refused_with_the_cause(fleet):
     assert "other" not in issuers.load_issuer_settings(fleet.directory).trusted
 
 
+def test_chain_with_a_weak_hash_is_refused():
+    device, root = read_certificates(Path(__file__).with_name("sha1_chain.txt"))
+    with pytest.raises(ChainError, match="insecure hash sha1"):
+        ChainVerifier([root]).verify_chain(
+            [device], device.not_valid_before_utc + datetime.timedelta(hours=1)
+        )
+
+
+def test_forged_signature_leaves_no_error_for_the_next_tls_call():
+    root, forged = CertifiedKey(), CertifiedKey().certify_device("a")
+    with pytest.raises(ChainError, match="signature failure"):
+        ChainVerifier(load_certificates(root.certificate)).verify_chain(
+            load_certificates(forged.certificate_chain), datetime.datetime.now(datetime.UTC)
+        )
+    assert Binding.lib.ERR_get_error() == 0
+
+
 async def test_trusted_intermediate_enrols_only_its_own_devices(fleet):
     factories = [CertifiedKey(name, root) for root in [CertifiedKey("other root")] for name in "ab"]
     trust_text(fleet, "factory", factories[0].certificate)
@@ -116,7 +134,6 @@ async def test_trusted_intermediate_enrols_only_its_own_devices(fleet):
             await fleet.enrol_device(factories[1].certify_device("b-1"))
 
 
-@pytest.mark.xfail(strict=True, reason="C8: only a file's first key is read")
 async def test_every_public_key_of_a_file_is_trusted_or_the_file_is_refused(fleet):
     services, path = [Service(), Service()], fleet.directory / "keys.pem"
     path.write_text("".join(service.key.public for service in services))
@@ -130,7 +147,6 @@ async def test_every_public_key_of_a_file_is_trusted_or_the_file_is_refused(flee
         changes.trust_issuer(fleet.directory, "accounts", path)
 
 
-@pytest.mark.xfail(strict=True, reason="C8: an unsupported alg reads as an unknown signer")
 async def test_token_with_an_unsupported_algorithm_is_refused_with_its_name(fleet):
     key = rsa.generate_private_key(65537, 2048)
     trust_text(fleet, "other", encode_public_key(key.public_key()))
@@ -140,7 +156,6 @@ async def test_token_with_an_unsupported_algorithm_is_refused_with_its_name(flee
             await fleet.enrol_device(AttestationToken(lambda nonce: token))
 
 
-@pytest.mark.xfail(strict=True, reason="C8: two services' devices silently share an id")
 async def test_issuer_reports_an_id_that_two_services_attest(fleet):
     trust_text(fleet, "other", (other := Service()).key.public)
     async with fleet.run_issuer():

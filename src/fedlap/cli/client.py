@@ -1,6 +1,7 @@
 """`fedlap client`: run one client, or seed its model from a local checkpoint."""
 
 import asyncio
+import functools
 import importlib.util
 import math
 import time
@@ -80,7 +81,7 @@ def run_client(
     end_time = time.monotonic() + (task_seconds or math.inf)
     attributes = _parse_attributes(attribute or [])
     from fedlap.client.access import create_profile_reader
-    from fedlap.client.attestation import create_command_attestation, load_device_key
+    from fedlap.client.attestation import Attestation, create_command_attestation, load_device_key
     from fedlap.client.bootstrap import Bootstrap, load_bootstrap
     from fedlap.client.runner import serve_client
     from fedlap.runtime.node import run_until_signalled
@@ -92,11 +93,14 @@ def run_client(
         access = load_access_profile(profile, enrolment)
         refresh_token = create_profile_reader(profile, access, enrolment)
     elif bootstrap is not None:
-        attestation = (
-            load_device_key(device_certificate, device_key or device_certificate)
-            if device_certificate
-            else create_command_attestation(str(attestation_command))
-        )
+        attestation: Attestation
+        if device_certificate:
+            attestation = functools.partial(
+                load_device_key, device_certificate, device_key or device_certificate
+            )
+            attestation()  # Refuse invalid files before the slow import of PyTorch.
+        else:
+            attestation = create_command_attestation(str(attestation_command))
         access, refresh_token = load_bootstrap(bootstrap, attestation), None
     if not any(map(importlib.util.find_spec, _BACKEND_MODULES[backend])):
         raise FedlapError(

@@ -91,7 +91,7 @@ def configure_issuer(
 def trust_attester(
     name: AttesterName,
     pem_file: Annotated[
-        Path, typer.Argument(help="Root certificates, or an attestation service's public key.")
+        Path, typer.Argument(help="Root certificates, or an attestation service's public keys.")
     ],
     id_field: Annotated[
         str | None,
@@ -114,7 +114,7 @@ def trust_attester(
     claims = dict(item.split("=", 1) for item in claim or () if "=" in item)
     if len(claims) < len(claim or ()):
         raise typer.BadParameter("each --claim needs NAME=VALUE, and a name of its own")
-    issuers.trust_attester(directory, name, pem_file, id_field, audience, claims)
+    typer.echo(f"Trusted {issuers.trust_attester(directory, name, pem_file, id_field, audience, claims)}.")
     id_field = issuers.load_issuer_settings(directory).trusted[name].id_field
     typer.echo(f"A device's {id_field} is its id, to which its revocation and its privacy costs belong.")
     typer.echo(_REDEPLOY_INSTRUCTION)

@@ -21,7 +21,8 @@ __all__ = ["AccessProfile", "TokenHook", "TokenSource", "create_profile_reader",
 TokenHook = Callable[[], str | AccessProfile | Awaitable[AccessProfile]]
 """Returns a new token, or a profile with a new token and enrolment. Unless async, it runs on a thread.
 
-It is called after a 401, and while the key holders refuse the credential, which only a profile replaces.
+It is called after a 401, and while the key holders refuse the credential or a job has an unknown identity key
+of theirs. Only a profile replaces those.
 
 It raises UnauthenticatedError if it has none, which ends a client that the service refuses. After any
 other error it is called again later.

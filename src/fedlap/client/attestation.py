@@ -28,6 +28,10 @@ class AttestationToken(NamedTuple):
     """Returns the attestation service's JWT, with the argument as its `nonce`."""
 
 
+Attestation = DeviceKey | Callable[[], DeviceKey] | AttestationToken
+"""A function is called before each request, for a certificate that another program renews."""
+
+
 def load_device_key(certificate_path: Path, key_path: Path) -> DeviceKey:
     """Return a DeviceKey whose private key is in a file."""
     chain = read_server_chain(certificate_path, key_path)

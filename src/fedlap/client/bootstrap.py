@@ -11,10 +11,11 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from fedlap.client.access import TokenSource
-from fedlap.client.attestation import AttestationToken, DeviceKey
+from fedlap.client.attestation import Attestation, AttestationToken, DeviceKey
+from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.protocol import issuer_messages as api
-from fedlap.protocol.encoding import MessageT, compute_digest, decode_message, encode_message
-from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnauthenticatedError
+from fedlap.protocol.encoding import MessageT, compute_digest, encode_message
+from fedlap.protocol.errors import FedlapError, ForbiddenError, InvalidInputError, UnauthenticatedError
 from fedlap.protocol.periods import contains_whole_periods
 from fedlap.protocol.privacy import Enrolment, PrivacyPolicy
 from fedlap.runtime.retry import Backoff
@@ -46,7 +47,7 @@ class Bootstrap(NamedTuple):
 
     key_holders: KeyHolderSection
     operator: OperatorSection
-    attestation: DeviceKey | AttestationToken
+    attestation: Attestation
 
 
 class _IssuedProfile(msgspec.Struct, frozen=True):
@@ -62,7 +63,7 @@ class _IssuedProfile(msgspec.Struct, frozen=True):
         return max(self.lifetime_seconds / 2 - age_seconds, 0.0) if age_seconds >= 0 else 0.0
 
 
-def load_bootstrap(path: Path, attestation: DeviceKey | AttestationToken) -> Bootstrap:
+def load_bootstrap(path: Path, attestation: Attestation) -> Bootstrap:
     content = load_toml_file(path, BootstrapFile)
     if content.key_holders is None or content.operator is None:
         raise InvalidInputError(f"{path} {content.describe_missing_part()}")
@@ -86,22 +87,31 @@ def restrict_enrolment(enrolment: Enrolment, limit: PrivacyPolicy) -> Enrolment:
     return replace(enrolment, **asdict(policy))
 
 
+async def _load_attestation(attestation: Attestation) -> DeviceKey | AttestationToken:
+    return await asyncio.to_thread(attestation) if callable(attestation) else attestation
+
+
+def _create_profile(bootstrap: Bootstrap, token: str, enrolment: Enrolment | None) -> AccessProfile:
+    privacy = restrict_enrolment(enrolment or Enrolment(), bootstrap.key_holders.policy)
+    operator = bootstrap.operator
+    return AccessProfile(operator.coordinator_urls, operator.ca_certificate, token, privacy=privacy)
+
+
 async def request_profile(bootstrap: Bootstrap, previous_credential: str = "") -> tuple[AccessProfile, float]:
     """Attest the device to each issuer. Return the profile, and its lifetime in seconds."""
-    key_holders, operator, attestation = bootstrap
+    key_holders, operator = bootstrap[:2]
+    attestation = await _load_attestation(bootstrap.attestation)
     is_shared = key_holders.issuer == operator.issuer
     scopes: tuple[api.Scope, ...] = ("credential", "token") if is_shared else ("credential",)
     reply = await _request_scopes(key_holders.issuer, scopes, attestation, previous_credential)
     token_reply = reply if is_shared else await _request_scopes(operator.issuer, ("token",), attestation, "")
-    privacy = restrict_enrolment(reply.privacy or Enrolment(), key_holders.policy)
-    subjects = {read_unverified_claims(token).sub for token in (token_reply.token, privacy.credential)}
+    enrolment = reply.privacy or Enrolment()
+    subjects = {read_unverified_claims(token).sub for token in (token_reply.token, enrolment.credential)}
     if len(subjects) > 1:
         raise InvalidInputError(
             f"the issuers need one id_field, but call this device {' and '.join(subjects)}"
         )
-    profile = AccessProfile(
-        operator.coordinator_urls, operator.ca_certificate, token_reply.token, privacy=privacy
-    )
+    profile = _create_profile(bootstrap, token_reply.token, enrolment)
     return profile, min(reply.lifetime_seconds, token_reply.lifetime_seconds)
 
 
@@ -139,31 +149,48 @@ class ProfileRenewer:
 
     def __init__(self, bootstrap: Bootstrap, directory: Path) -> None:
         self._bootstrap, self._path = bootstrap, directory / PROFILE_FILE_NAME
-        chain = (
-            bootstrap.attestation.certificate_chain if isinstance(bootstrap.attestation, DeviceKey) else ""
-        )
-        self._source_digest = compute_digest(encode_message((*bootstrap[:2], chain)))
         self._issued: _IssuedProfile | None = None
-        with contextlib.suppress(OSError, InvalidInputError):
-            issued = decode_message(self._path.read_bytes(), _IssuedProfile)
-            read_unverified_claims(issued.profile.token)
-            self._issued = issued if issued.source_digest == self._source_digest else None
+        """It may have another source, and then only shows the issuer that the device is not new."""
 
     async def load_profile(self) -> AccessProfile:
         """Return the stored profile, or else wait for a new one. Raise an issuer's refusal."""
-        return self._issued.profile if self._issued else await self._retry_renewal(_REFUSALS)
+        self._issued = await asyncio.to_thread(self._read_stored_profile)
+        with contextlib.suppress(Exception):  # The renewal calls a failed callback again, and reports it.
+            if self._issued and self._issued.source_digest == (await self._load_source())[1]:
+                return self._issued.profile
+        return await self._retry_renewal(_REFUSALS)
+
+    def _read_stored_profile(self) -> _IssuedProfile | None:
+        try:
+            issued, has_checksum = read_checked_file(self._path, _IssuedProfile)
+            read_unverified_claims(token := issued.profile.token)
+        except (OSError, FedlapError):
+            return None
+        if has_checksum:
+            return issued
+        # Release 0.5.0 wrote none. Such a profile serves until an immediate renewal has succeeded.
+        profile = _create_profile(self._bootstrap, token, issued.profile.privacy)
+        return replace(issued, profile=profile, lifetime_seconds=0.0)
+
+    async def _load_source(self) -> tuple[Bootstrap, str]:
+        """Return the bootstrap with the device's current certificates, and its digest."""
+        attestation = await _load_attestation(self._bootstrap.attestation)
+        chain = attestation.certificate_chain if isinstance(attestation, DeviceKey) else ""
+        digest = compute_digest(encode_message((*self._bootstrap[:2], chain)))
+        return self._bootstrap._replace(attestation=attestation), digest
 
     async def renew_profile(self) -> AccessProfile:
         """The TokenHook of the client."""
         privacy = self._issued.profile.privacy if self._issued else None
+        bootstrap, source_digest = await self._load_source()
         try:
-            profile, seconds = await request_profile(self._bootstrap, privacy.credential if privacy else "")
+            profile, seconds = await request_profile(bootstrap, privacy.credential if privacy else "")
         except ForbiddenError as error:
             raise UnauthenticatedError(str(error)) from error
-        self._issued = _IssuedProfile(profile, self._source_digest, time.time(), seconds)
+        self._issued = _IssuedProfile(profile, source_digest, time.time(), seconds)
         logger.info("enrolled as %s for %g h", read_unverified_claims(profile.token).sub, seconds / 3600)
         try:
-            data = encode_message(self._issued)
+            data = encode_with_checksum(self._issued)
             await asyncio.to_thread(write_file_durably, self._path, data, mode=SECRET_FILE_MODE)
         except OSError as error:
             logger.warning("the next start needs the issuer, because the profile is not saved: %s", error)

@@ -3,7 +3,7 @@
 import contextlib
 import datetime
 import time
-from collections.abc import Iterable
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import jwt
@@ -12,14 +12,14 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
-from cryptography.x509 import verification
 
+from fedlap.issuer.chains import ChainError, ChainVerifier
 from fedlap.issuer.config import AttestationService, CertificateRoots
 from fedlap.protocol.encoding import Identifier, compute_digest, encode_message
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.issuer_messages import EnrolmentRequest
 from fedlap.security.certificates import load_certificates
-from fedlap.security.pem_files import MAX_CHAIN_LENGTH
+from fedlap.security.pem_files import MAX_CHAIN_LENGTH, split_public_keys
 from fedlap.security.signing_keys import get_signature_parameters
 from fedlap.security.tokens import DECODING_ERRORS, load_public_key
 
@@ -31,19 +31,7 @@ _ANDROID_DEFAULT_NAME = "android keystore key"
 class AttestedDevice(NamedTuple):
     client_id: str
     key_hash: int | None = None
-    """Of the certificate's public key. An attestation service's token shows no key."""
-
-
-def _require_certificate_signing(_policy: object, _certificate: object, usage: x509.KeyUsage | None) -> None:
-    if usage is not None and not usage.key_cert_sign:
-        raise ValueError("an authority's keyUsage lacks keyCertSign")
-
-
-# The defaults are those of web servers, whose extensions device certificates lack.
-_LEAF_POLICY = verification.ExtensionPolicy.permit_all()
-_AUTHORITY_POLICY = _LEAF_POLICY.require_present(
-    x509.BasicConstraints, verification.Criticality.AGNOSTIC, None
-).may_be_present(x509.KeyUsage, verification.Criticality.AGNOSTIC, _require_certificate_signing)
+    """Of the certificate's public key. A token shows no key, so it is that of the service's name."""
 
 
 def derive_client_id(device_id: str) -> str:
@@ -54,26 +42,27 @@ def derive_client_id(device_id: str) -> str:
         return compute_digest(device_id.encode(errors="surrogatepass"))[:24]
 
 
+def _hash_key(data: bytes) -> int:
+    return int(compute_digest(data)[:15], 16)
+
+
 class AttestationVerifier:
-    def __init__(self, trusted: Iterable[CertificateRoots | AttestationService]) -> None:
-        self._roots: list[tuple[CertificateRoots, verification.PolicyBuilder]] = []
-        self._services: list[tuple[AttestationService, jwt.Key]] = []
-        builder = verification.PolicyBuilder().extension_policies(
-            ca_policy=_AUTHORITY_POLICY, ee_policy=_LEAF_POLICY
-        )
-        for item in trusted:
+    def __init__(self, trusted: Mapping[str, CertificateRoots | AttestationService]) -> None:
+        self._roots: list[tuple[CertificateRoots, ChainVerifier]] = []
+        self._services: list[tuple[str, AttestationService, jwt.Key]] = []
+        for name, item in trusted.items():
             if isinstance(item, CertificateRoots):
-                store = verification.Store(load_certificates(item.certificates))
-                self._roots.append((item, builder.store(store)))
+                self._roots.append((item, ChainVerifier(load_certificates(item.certificates))))
             else:
-                self._services.append((item, load_public_key(item.public_key)))
+                keys = map(load_public_key, split_public_keys(item.public_key.encode()))
+                self._services += [(name, item, key) for key in keys]
 
     def verify_request(self, request: EnrolmentRequest, statement: bytes) -> AttestedDevice:
         """Raise UnauthenticatedError unless the device has attested `statement`."""
         if bool(request.certificate_chain) == bool(request.attestation_token):
             raise InvalidInputError("an enrolment needs either certificate_chain or attestation_token")
         if request.attestation_token:
-            return AttestedDevice(derive_client_id(self._verify_token(request.attestation_token, statement)))
+            return self._verify_token(request.attestation_token, statement)
         try:
             return self._verify_key(request, statement)
         except InvalidSignature:
@@ -101,29 +90,42 @@ class AttestationVerifier:
         encoded = key.public_bytes(
             serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
         )
-        return AttestedDevice(derive_client_id(name), int(compute_digest(encoded)[:15], 16))
+        return AttestedDevice(derive_client_id(name), _hash_key(encoded))
 
     def _find_roots(self, leaf: x509.Certificate, intermediates: list[x509.Certificate]) -> CertificateRoots:
-        now, reason = datetime.datetime.fromtimestamp(time.time(), datetime.UTC), "the issuer has none"
+        now = datetime.datetime.fromtimestamp(time.time(), datetime.UTC)
         if leaf.not_valid_after_utc < now:
             raise UnauthenticatedError(f"the device's certificate expired at {leaf.not_valid_after_utc}")
-        for roots, builder in self._roots:
+        errors = []
+        for roots, verifier in self._roots:
             try:
-                builder.time(now).build_client_verifier().verify(leaf, intermediates)
+                verifier.verify_chain([leaf, *intermediates], now)
                 return roots
-            except verification.VerificationError as error:
-                reason = str(error)[:_MAX_REASON_LENGTH]
-        raise UnauthenticatedError(f"the device's certificate has no valid chain to a trusted root: {reason}")
+            except ChainError as error:
+                errors.append(error)
+        reason = str(max(errors, key=lambda item: item.has_trusted_root)) if errors else "the issuer has none"
+        raise UnauthenticatedError(
+            f"the device's certificate has no valid chain to a trusted root: {reason[:_MAX_REASON_LENGTH]}"
+        )
 
-    def _verify_token(self, token: str, statement: bytes) -> str:
-        reason = "no trusted attestation service has signed it"
-        for service, key in self._services:
+    def _verify_token(self, token: str, statement: bytes) -> AttestedDevice:
+        reason = ""
+        for name, service, key in self._services:
             try:
                 with contextlib.suppress(jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
-                    return _read_device_id(token, service, key, compute_digest(statement))
+                    device_id = _read_device_id(token, service, key, compute_digest(statement))
+                    return AttestedDevice(derive_client_id(device_id), _hash_key(name.encode()))
             except DECODING_ERRORS as error:
-                reason = str(error)[:_MAX_REASON_LENGTH]
-        raise UnauthenticatedError(f"invalid attestation token: {reason}")
+                reason = str(error)
+        reason = reason or self._describe_unknown_signer(token)
+        raise UnauthenticatedError(f"invalid attestation token: {reason[:_MAX_REASON_LENGTH]}")
+
+    def _describe_unknown_signer(self, token: str) -> str:
+        reason = "no trusted attestation service has signed it"
+        names = sorted({key.algorithm_name for *_, key in self._services})
+        if names and (name := jwt.get_unverified_header(token).get("alg")) not in names:
+            return f"{reason}: its `alg` is {name!r}, and their keys verify only {' and '.join(names)}"
+        return reason
 
 
 def _read_device_id(token: str, service: AttestationService, key: jwt.Key, nonce: str) -> str:

@@ -8,6 +8,7 @@ import msgspec
 from fedlap.protocol.encoding import Count, Identifier
 from fedlap.protocol.issuer_messages import Lifetime, Scope
 from fedlap.protocol.privacy import Enrolment
+from fedlap.security.signing_keys import encode_public_key, load_signing_key
 from fedlap.security.tokens import TokenKey
 from fedlap.transport.config import HttpsUrl
 
@@ -25,7 +26,7 @@ class CertificateRoots(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
 
 class AttestationService(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="service"):
     public_key: str
-    """PEM text."""
+    """PEM text with one or more keys."""
     id_field: str = "sub"
     """The claim that identifies the device."""
     audience: str = "fedlap-enrolment"
@@ -69,6 +70,15 @@ class IssuerCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     enrolment: Enrolment = Enrolment()
     sample_key: str = ""
     """Both are the key holders', for the scope "credential"."""
+    credential_keys: tuple[str, ...] = ()
+    """Public keys of current and former credentials. They show only that an attested device is not new."""
+
+    def list_credential_keys(self) -> tuple[str, ...]:
+        """Include the active key, which is the only one that release 0.5.0 stored."""
+        if (party := self.parties.get("credential")) is None:
+            return ()
+        active_key = encode_public_key(load_signing_key(party.private_key).public_key())
+        return tuple(dict.fromkeys((*self.credential_keys, active_key)))
 
     @property
     def administration_key(self) -> str:

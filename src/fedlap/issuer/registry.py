@@ -23,7 +23,9 @@ Hashes = NDArray[np.uint64]
 
 REGISTRY_FILE_NAME = "devices.sqlite"
 _ACTIVE_DAY_COUNT = 30
-_HOUR_SECONDS = 3600
+_INTERVAL_SECONDS = 60
+# An interval's enrolments count until an hour after its end.
+_WINDOW_SECONDS = 3600 + _INTERVAL_SECONDS
 # A reset device gets a new key, but not this often in a day, and never its previous one again.
 _SHARED_KEY_CHANGE_COUNT = 3
 _MAX_SHARED_ID_COUNT = 5
@@ -52,6 +54,24 @@ _SCHEMA = """
         UPDATE devices_v1 SET day = 0 WHERE hash = new.hash;
     END;
 """
+# The devices that also have a profile, by their latest renewal and the profile's expiry. Built at each start.
+_PROFILE_SCHEMA = """
+    PRAGMA temp_store = MEMORY;
+    CREATE TEMPORARY TABLE profiles (hash INTEGER PRIMARY KEY, expiry REAL);
+    CREATE TEMPORARY TABLE profile_counts (
+        day INTEGER, expiry REAL, count INTEGER, PRIMARY KEY (day, expiry)
+    );
+    CREATE TEMPORARY TRIGGER count_profile AFTER INSERT ON devices_v1 BEGIN
+        INSERT INTO profile_counts SELECT new.day, expiry, 1 FROM profiles WHERE hash = new.hash
+        ON CONFLICT (day, expiry) DO UPDATE SET count = count + 1;
+    END;
+    CREATE TEMPORARY TRIGGER count_profile_renewal AFTER UPDATE ON devices_v1 BEGIN
+        UPDATE profile_counts SET count = count - 1
+        WHERE day = old.day AND expiry = (SELECT expiry FROM profiles WHERE hash = old.hash);
+        INSERT INTO profile_counts SELECT new.day, expiry, 1 FROM profiles WHERE hash = new.hash
+        ON CONFLICT (day, expiry) DO UPDATE SET count = count + 1;
+    END;
+"""
 
 
 class Counters(msgspec.Struct):
@@ -60,10 +80,20 @@ class Counters(msgspec.Struct):
     """The part of `device_count` that has no row."""
     revoked_count: int = 0
     rate_debt: float = 0.0
-    """A leaky bucket: the new devices that max_devices_per_hour has not yet paid for, in uptime."""
+    """The recent new devices, as release 0.5.0 stored them."""
+    recent_counts: tuple[tuple[float, int], ...] = ()
+    """The new devices of each interval, oldest first, with the uptime in seconds since its start."""
     min_active_count: int = 0
+    min_profile_count: int = 0
+    min_active_profile_count: int = 0
     loss_day: int = 0
-    """The active count from before the latest loss holds until its devices have had the time to renew."""
+    """The active counts from before the latest loss hold until its devices have had the time to renew."""
+
+    def record_new_devices(self, count: int) -> None:
+        if self.recent_counts and (latest := self.recent_counts[-1])[0] < _INTERVAL_SECONDS:
+            self.recent_counts = (*self.recent_counts[:-1], (latest[0], latest[1] + count))
+        else:
+            self.recent_counts += ((0.0, count),)
 
 
 def compute_row_key(client_id: str) -> int:
@@ -77,13 +107,26 @@ def get_day() -> int:
 class DeviceRegistry:
     """Its methods block, and only one may run at a time. Any thread may read `counters`."""
 
-    def __init__(self, path: Path, settings: IssuerSettings) -> None:
+    def __init__(
+        self, path: Path, settings: IssuerSettings, profiles: Iterable[tuple[int, float]] = ()
+    ) -> None:
+        """`profiles` is the result of read_profile_list."""
         self._path, self._settings = path, settings
         with self._convert_errors():
             self._connection = sqlite3.connect(path, check_same_thread=False)
-            self._connection.executescript(_SCHEMA)
+            self._connection.executescript(_SCHEMA + _PROFILE_SCHEMA)
+            with self._connection:
+                rows = ((client_hash - _ROW_KEY_OFFSET, expiry) for client_hash, expiry in profiles)
+                self._connection.executemany("REPLACE INTO profiles VALUES (?, ?)", rows)
+                self._connection.execute(
+                    "INSERT INTO profile_counts SELECT day, expiry, count(*) "
+                    "FROM profiles CROSS JOIN devices_v1 USING (hash) GROUP BY day, expiry"
+                )
             row = self._connection.execute("SELECT content FROM counters_v1").fetchone()
         self.counters = decode_message(row[0], Counters) if row else Counters()
+        if self.counters.rate_debt:
+            self.counters.record_new_devices(math.ceil(self.counters.rate_debt))
+            self.counters.rate_debt = 0.0
         self._shared_times: dict[str, float] = {}
         """For the latest ids that several devices have used: the monotonic time. Replaced, never changed."""
 
@@ -107,7 +150,7 @@ class DeviceRegistry:
                 return
             if not was_enrolled:
                 self._enforce_limits(refusal)
-                counters.rate_debt += 1
+                counters.record_new_devices(1)
             if was_enrolled and counters.lost_count:
                 counters.lost_count -= 1
             else:
@@ -135,8 +178,9 @@ class DeviceRegistry:
         if not (client_ids := [key for key, seen_at in self._shared_times.items() if seen_at > start_time]):
             return None
         return (
-            f"the keys show that several devices enrol as {', '.join(client_ids)}. They share one budget and "
-            "one update a round: trust an --id-field that differs between devices, or revoke a cloned id"
+            f"the attestations show that several devices enrol as {', '.join(client_ids)}. They share one "
+            "budget and one update a round: trust an --id-field that differs between devices, "
+            "or revoke a cloned id"
         )
 
     def revoke_hashes(self, client_hashes: Iterable[int]) -> None:
@@ -167,10 +211,22 @@ class DeviceRegistry:
         first_day, counters = get_day() - _ACTIVE_DAY_COUNT, self.counters
         with self._convert_errors():
             query = "SELECT total(count) FROM day_counts_v1 WHERE day >= ?"
-            active_count = int(self._connection.execute(query, (first_day,)).fetchone()[0])
-        min_count = counters.min_active_count if counters.loss_day >= first_day else 0
-        active_count = min(max(active_count, min_count), active_count + counters.lost_count)
-        return IssuerCounts(counters.device_count, active_count)
+            (active_count,) = self._connection.execute(query, (first_day,)).fetchone()
+            query = "SELECT total(count), total(count * (day >= ? AND expiry > ?)) FROM profile_counts"
+            profile_count, active_profile_count = self._connection.execute(
+                query, (first_day, time.time())
+            ).fetchone()
+
+        def add_lost_devices(count: float, min_count: int) -> int:
+            return int(min(max(count, min_count), count + counters.lost_count))
+
+        is_loss_recent = counters.loss_day >= first_day
+        return IssuerCounts(
+            counters.device_count,
+            add_lost_devices(active_count, counters.min_active_count * is_loss_recent),
+            add_lost_devices(profile_count, counters.min_profile_count),
+            add_lost_devices(active_profile_count, counters.min_active_profile_count * is_loss_recent),
+        )
 
     def record_loss(self, recorded: IssuerCounts) -> int:
         """Count the devices that only the key holders' `recorded` counts include, and return their number."""
@@ -178,15 +234,16 @@ class DeviceRegistry:
             if missing_count := max(recorded.device_count - counters.device_count, 0):
                 counters.device_count += missing_count
                 counters.lost_count += missing_count
-                max_debt = self._settings.max_devices_per_hour or 0
-                counters.rate_debt = min(counters.rate_debt + missing_count, max_debt)
+                counters.record_new_devices(missing_count)
+                counters.min_profile_count = recorded.profile_count
+                counters.min_active_profile_count = recorded.active_profile_count
                 counters.min_active_count, counters.loss_day = recorded.active_count, get_day()
         return missing_count
 
     def add_uptime(self, seconds: float) -> None:
-        rate = (self._settings.max_devices_per_hour or math.inf) / _HOUR_SECONDS
         with self._open_transaction() as counters:
-            counters.rate_debt = max(0.0, counters.rate_debt - rate * seconds)
+            intervals = ((age_seconds + seconds, count) for age_seconds, count in counters.recent_counts)
+            counters.recent_counts = tuple(item for item in intervals if item[0] < _WINDOW_SECONDS)
 
     def find_exceeded_cap(self) -> str | None:
         if (limit := self._settings.max_devices) is None or self.counters.device_count < limit:
@@ -198,11 +255,12 @@ class DeviceRegistry:
             raise ForbiddenError(reason)
         if refusal:
             raise UnavailableError(refusal)
-        limit = self._settings.max_devices_per_hour or math.inf
-        if (excess := self.counters.rate_debt + 1 - limit) > 0:
-            raise UnavailableError(
-                f"the issuer has reached max_devices_per_hour = {limit}", excess / limit * _HOUR_SECONDS
-            )
+        limit, total_count = self._settings.max_devices_per_hour or math.inf, 0
+        for age_seconds, count in reversed(self.counters.recent_counts):
+            if (total_count := total_count + count) >= limit:
+                raise UnavailableError(
+                    f"the issuer has reached max_devices_per_hour = {limit}", _WINDOW_SECONDS - age_seconds
+                )
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[Counters]:

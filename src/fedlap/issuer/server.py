@@ -11,6 +11,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 from fedlap.issuer.attestation import AttestationVerifier
 from fedlap.issuer.challenges import Challenges
 from fedlap.issuer.config import SETTINGS_FILE_NAME, IssuerCredentials, IssuerSettings, read_revoked_ids
+from fedlap.issuer.profiles import read_profile_list
 from fedlap.issuer.registry import REGISTRY_FILE_NAME, DeviceRegistry
 from fedlap.issuer.reporter import Reporter
 from fedlap.protocol import issuer_messages as api
@@ -47,7 +48,9 @@ async def run_issuer(directory: Path) -> None:
     context = create_server_context(directory / "certificate.pem", directory / "key.pem")
     with (
         lock_directory(data_directory := directory / "data", f"an issuer is running on {data_directory}"),
-        contextlib.closing(DeviceRegistry(data_directory / REGISTRY_FILE_NAME, settings)) as registry,
+        contextlib.closing(
+            DeviceRegistry(data_directory / REGISTRY_FILE_NAME, settings, read_profile_list(directory))
+        ) as registry,
         ThreadPoolExecutor(1, "registry") as executor,
     ):
         registry.revoke_hashes(map(hash_client_id, read_revoked_ids(directory)))
@@ -79,12 +82,16 @@ class Issuer:
         self._settings, self._credentials, self._registry = settings, credentials, registry
         self.reporter = Reporter(settings, credentials, registry, executor)
         self._challenges = Challenges()
-        self._attestations = AttestationVerifier(settings.trusted.values())
+        self._attestations = AttestationVerifier(settings.trusted)
         self._signers = {
             scope: TokenIssuer(party.private_key) for scope, party in credentials.parties.items()
         }
         self._verifier = _create_verifier(credentials)
         self._verifier.set_revocations(self.reporter.viewers.entries, self.reporter.viewers.confirm_identity)
+        self._credential_verifier = TokenVerifier(
+            TokenKey(name=ISSUER_NAME, public_key=key, roles=("device",))
+            for key in credentials.list_credential_keys()
+        )
         self.metrics = CollectorRegistry()
         self._replies = Counter("fedlap_issuer_replies", "Enrolments and renewals.", registry=self.metrics)
         Gauge("fedlap_issuer_devices", "Devices ever enrolled.", registry=self.metrics).set_function(
@@ -130,7 +137,7 @@ class Issuer:
 
     def _was_enrolled(self, client_id: str, message: api.EnrolmentRequest) -> bool:
         try:
-            return self._verifier.verify_token(message.previous_credential, 0)[:2] == ("device", client_id)
+            return self._credential_verifier.verify_token(message.previous_credential, 0).subject == client_id
         except UnauthenticatedError:
             return False
 

@@ -156,7 +156,7 @@ class KeyHolderLeader:
 
     async def get_policy(self, request: None) -> api.PolicyReply:
         count = self._get_enrolments().count_valid_clients(time.time(), self._revocations.subject_count)
-        count += self.store.state.issuer_counts.active_count
+        count = self.store.state.issuer_counts.count_active_clients(count)
         policy = replace(self._policy.policy, budget_start=self.store.budgets.budget_start)
         return replace(self._policy, policy=policy, enrolled_count=count)
 
@@ -166,7 +166,7 @@ class KeyHolderLeader:
         costs = await self.store.budgets.summarise_costs(self.store.state, request, revoked_hashes)
         if (earlier_count := self.store.state.released_enrolled_count) is None:
             return costs
-        count = self._get_enrolments().count + self.store.state.issuer_counts.device_count
+        count = self.store.state.issuer_counts.count_all_clients(self._get_enrolments().count)
         return replace(costs, new_count=max(count - earlier_count, 0))
 
     async def list_jobs(self, request: None) -> ledger_api.RecordedJobs:

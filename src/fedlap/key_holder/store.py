@@ -226,8 +226,8 @@ class KeyHolderStore:
         release_digest = await self._blobs.write_blob(encode_message(release))
         draw_secrets = await self._cache.load_draw_secrets(job, round_number)
         job = job.record_release(descriptor, round_number, release_digest, draw_secrets)
-        enrolled_count = (
-            max(self.loaded_enrolled_count, state.enrolled_count) + state.issuer_counts.device_count
+        enrolled_count = state.issuer_counts.count_all_clients(
+            max(self.loaded_enrolled_count, state.enrolled_count)
         )
         enrolled_count = max(enrolled_count, state.released_enrolled_count or 0)
         await self._stage_state(replace(state.put_job(job), released_enrolled_count=enrolled_count))

@@ -54,6 +54,18 @@ class IssuerCounts(Message, frozen=True):
     """Every device that was ever enrolled."""
     active_count: Count = 0
     """Those that are not revoked, and have renewed within 30 days."""
+    profile_count: Count = 0
+    """The part of `device_count` that the key holders' registry has too."""
+    active_profile_count: Count = 0
+    """The part of `active_count` that has a valid credential in that registry."""
+
+    def count_all_clients(self, registry_count: int) -> int:
+        """Return the size of the union with the registry's clients."""
+        return self.device_count + max(registry_count - self.profile_count, 0)
+
+    def count_active_clients(self, valid_count: int) -> int:
+        """Return the size of the union with the registry's clients that have a valid credential."""
+        return self.active_count + max(valid_count - self.active_profile_count, 0)
 
     def merge_report(self, report: "IssuerCounts") -> "IssuerCounts":
         """A `report` from a lost or old disk lowers no count."""

@@ -12,6 +12,7 @@ from fedlap.security.signing_keys import encode_public_key
 
 _PARSING_ERRORS = (ValueError, UnsupportedAlgorithm, x509.InvalidVersion)
 _PRIVATE_KEY_PATTERN = re.compile(r"-----BEGIN ([A-Z ]*PRIVATE KEY)-----(.*?)-----END", re.DOTALL)
+_PUBLIC_KEY_PATTERN = re.compile(rb"-----BEGIN ([A-Z ]*PUBLIC KEY)-----.*?-----END \1-----", re.DOTALL)
 MAX_CHAIN_LENGTH = 10
 """The nginx files verify chains of this length."""
 
@@ -23,12 +24,24 @@ def read_certificates(path: Path) -> list[x509.Certificate]:
         raise _create_format_error(path, "CERTIFICATE", "x509") from error
 
 
-def read_public_key(path: Path) -> str:
-    """Return the PEM text of the public key in `path`, without the file's other content."""
+def split_public_keys(text: bytes) -> list[str]:
+    """Return the PEM text of each distinct public key in `text`. Raise ValueError if it has none."""
+    blocks = [match[0] for match in _PUBLIC_KEY_PATTERN.finditer(text)] or [text]
+    return list(dict.fromkeys(encode_public_key(serialization.load_pem_public_key(x)) for x in blocks))
+
+
+def read_public_keys(path: Path) -> list[str]:
     try:
-        return encode_public_key(serialization.load_pem_public_key(path.read_bytes()))
+        return split_public_keys(path.read_bytes())
     except _PARSING_ERRORS as error:
         raise _create_format_error(path, "PUBLIC KEY", "pkey -pubout") from error
+
+
+def read_public_key(path: Path) -> str:
+    """Return the PEM text of the only public key in `path`, without the file's other content."""
+    if len(keys := read_public_keys(path)) > 1:
+        raise InvalidInputError(f"{path} has {len(keys)} public keys: give each its own file and name")
+    return keys[0]
 
 
 def read_server_chain(certificate_path: Path, key_path: Path) -> list[x509.Certificate]:

@@ -21,7 +21,7 @@ from fedlap.client.state.check_ins import CheckIns, is_other_cluster
 from fedlap.client.state.idle_schedule import IdleSchedule
 from fedlap.client.state.inactive_jobs import InactiveJobs
 from fedlap.client.state.job import JobState
-from fedlap.client.state.privacy import PrivacyAccount, has_expired
+from fedlap.client.state.privacy import PrivacyAccount, has_expired, has_unknown_identity_key
 from fedlap.client.state.reports import create_check_in, describe_inactive_job, has_urgent_report
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
@@ -165,7 +165,7 @@ class ClientMachine:
         # The local clock and that of the key holders must agree, because either may be wrong.
         is_refused = compute_digest(credential.encode()) == self._refused_credential_digest
         is_expired = is_refused and has_expired(credential, snapshot.unix_time)
-        if is_expired:
+        if is_expired or has_unknown_identity_key(chain, self._enrolment):
             self._actions.append(ops.RenewCredential())
         return PrivacyAccount(chain, self._enrolment, ledger, cluster_id, is_expired)
 

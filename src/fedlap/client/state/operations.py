@@ -251,7 +251,7 @@ class LimitTraining(NamedTuple):
 
 
 class RenewCredential(NamedTuple):
-    """The key holders have refused the expired credential, possibly before a restart."""
+    """The key holders have refused the expired credential, or the job needs their new identity key."""
 
 
 class Exit(NamedTuple):

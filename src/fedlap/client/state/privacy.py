@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.masking.envelope import is_envelope_key_certified
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.aggregation.privacy.policy import find_policy_violation
@@ -15,6 +16,13 @@ from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.periods import BudgetScope, compute_budget_start, delay_budget_start
 from fedlap.protocol.privacy import FULL_NORM_FACTOR, BudgetReport, Enrolment
 from fedlap.security.tokens import read_unverified_claims
+
+
+def has_unknown_identity_key(chain: ManifestChain, enrolment: Enrolment | None) -> bool:
+    """Return whether no key of `enrolment` certifies the job's envelope key, as after a rotation."""
+    if enrolment is None or (masking := (job := chain.descriptor).masking) is None or job.is_retired:
+        return False
+    return not is_envelope_key_certified(masking.envelope_key, job.job_id, enrolment.identity_keys)
 
 
 def has_expired(credential: str, unix_time: float) -> bool:

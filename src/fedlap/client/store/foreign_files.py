@@ -10,7 +10,15 @@ from fedlap.protocol.errors import ConflictError
 from fedlap.storage.blobs import BlobStore
 
 _RECORD_NAMES = ("job.json", "record.json", "training.json")
-_RECORD_KEYS = {"checksum", "descriptor_digest", "manifest_digest", "record", "held_out_key", "trained_keys"}
+_RECORD_KEYS = {
+    "checksum",
+    "descriptor_digest",
+    "manifest_digest",
+    "record",
+    "job_digest",
+    "held_out_key",
+    "trained_keys",
+}
 
 
 def _create_conflict_error(path: Path) -> ConflictError:

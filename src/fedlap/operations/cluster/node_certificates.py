@@ -10,6 +10,7 @@ from typing import Protocol
 from cryptography import x509
 from OpenSSL import SSL
 
+from fedlap.issuer.chains import UNTRUSTED_CODES
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.security.authority import Authority
 from fedlap.security.certificates import encode_certificates, issue_certificate, load_certificates
@@ -21,7 +22,6 @@ from fedlap.transport.tls.session import create_server_context
 
 _MAX_HANDSHAKE_FLIGHTS = 4
 _MAX_FLIGHT_BYTES = 2**20
-_UNTRUSTED_CODES = (2, 18, 19, 20, 21)  # OpenSSL's X509_V_ERR values for a chain without a trusted root.
 
 
 class CertificateFiles(Protocol):
@@ -56,7 +56,7 @@ def validate_certificate_files(
                 _simulate_handshake(context, create_client_context(pem), host)
             except ssl.SSLError as error:
                 cause = getattr(error, "verify_message", str(error))
-                if getattr(error, "verify_code", None) in _UNTRUSTED_CODES:
+                if getattr(error, "verify_code", None) in UNTRUSTED_CODES:
                     cause += f". It needs its intermediate certificates, and {path} their root"
                     cause += ", each in a block labelled CERTIFICATE"
                 raise InvalidInputError(

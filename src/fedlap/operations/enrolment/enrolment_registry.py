@@ -30,12 +30,15 @@ _TABLES = (
 )
 _SCHEMA_VERSION = 2
 # The last expiry is NULL for a client from before release 0.4.0, which recorded no credentials.
-_COUNT_EXPIRIES = """
+_LAST_EXPIRY = """
+    CASE WHEN 'subject:' || id IN revocations_v1 OR 'device:' || id IN revocations_v1 THEN 0 ELSE (
+        SELECT max(CASE WHEN 'token:' || token_id IN revocations_v1 THEN 0 ELSE expiry END)
+        FROM credentials_v1 WHERE client_id = id
+    ) END
+"""
+_COUNT_EXPIRIES = f"""
     INSERT INTO expiry_counts_v2 SELECT last_expiry, ? * count(*) FROM (
-        SELECT CASE WHEN 'subject:' || id IN revocations_v1 OR 'device:' || id IN revocations_v1 THEN 0 ELSE (
-            SELECT max(CASE WHEN 'token:' || token_id IN revocations_v1 THEN 0 ELSE expiry END)
-            FROM credentials_v1 WHERE client_id = id
-        ) END AS last_expiry FROM {source} WHERE id || '' IN clients_v1
+        SELECT {_LAST_EXPIRY} AS last_expiry FROM {{source}} WHERE id || '' IN clients_v1
     ) WHERE last_expiry IS NOT NULL GROUP BY last_expiry
     ON CONFLICT (expiry) DO UPDATE SET client_count = client_count + excluded.client_count
 """
@@ -99,6 +102,15 @@ def load_enrolments(directory: Path) -> EnrolledCount:
 def count_enrolments(directory: Path) -> int:
     """Return the number of clients with a valid credential."""
     return load_enrolments(directory).count_valid_clients(time.time())
+
+
+def iterate_client_expiries(directory: Path) -> Iterator[tuple[str, float]]:
+    """Yield each client's id, with the Unix time until which count_enrolments includes it."""
+    if (directory / _REGISTRY_FILE_NAME).exists():
+        with _open_registry(directory) as connection:
+            yield from connection.execute(
+                f"SELECT id, ifnull({_LAST_EXPIRY}, ?) FROM clients_v1", (math.inf,)
+            )
 
 
 def _summarise_registry(connection: sqlite3.Connection) -> EnrolledCount:

@@ -1,5 +1,6 @@
 """Generates an issuer's keys and certificate from the directories of the parties that it serves."""
 
+import contextlib
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -7,6 +8,7 @@ from typing import NamedTuple
 import yarl
 
 from fedlap.issuer.config import SETTINGS_FILE_NAME, IssuerCredentials, IssuerSettings, Party
+from fedlap.issuer.profiles import write_profile_list
 from fedlap.operations.cluster.node_certificates import (
     build_trust_bundle,
     has_external_certificate,
@@ -14,6 +16,8 @@ from fedlap.operations.cluster.node_certificates import (
 )
 from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holder_access import create_enrolment
+from fedlap.operations.enrolment.enrolment_registry import iterate_client_expiries
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.issuer_messages import Scope
 from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
@@ -67,6 +71,14 @@ def validate_issuer_files(
     validate_certificate_files([get_certificate_files(directory)], hosts, authority)
 
 
+def _list_credential_keys(directory: Path, key_holders: Authority) -> tuple[str, ...]:
+    """Only the issuer's previous credentials.toml has the retired keys."""
+    keys = [derive_issuer_key(key).public for key in key_holders.rings["token"].keys]
+    with contextlib.suppress(FileNotFoundError, InvalidInputError):
+        keys += load_toml_file(directory / CREDENTIALS_FILE_NAME, IssuerCredentials).list_credential_keys()
+    return tuple(sorted(set(keys)))
+
+
 def write_issuer_files(
     directory: Path, authority: Authority, parties: Mapping[Scope, PartyDefinition]
 ) -> None:
@@ -78,6 +90,7 @@ def write_issuer_files(
     enrolment, sample_key = Enrolment(), ""
     if (holders := parties.get("credential")) and (policy := holders.topology.key_holder_policy):
         enrolment, sample_key = create_enrolment(policy, holders.authority), holders.authority.sample_key
+        write_profile_list(directory, iterate_client_expiries(holders.directory))
     credentials = IssuerCredentials(
         authority_id=authority.authority_id,
         parties={
@@ -94,5 +107,6 @@ def write_issuer_files(
         ),
         enrolment=enrolment,
         sample_key=sample_key,
+        credential_keys=_list_credential_keys(directory, holders.authority) if holders else (),
     )
     write_toml_file(directory / CREDENTIALS_FILE_NAME, credentials)

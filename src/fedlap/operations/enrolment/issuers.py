@@ -6,10 +6,13 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from msgspec.structs import replace
 
 from fedlap.issuer import config
 from fedlap.issuer.attestation import derive_client_id
+from fedlap.issuer.chains import validate_root
 from fedlap.operations.cluster import provisioning
 from fedlap.operations.cluster.addresses import choose_listen_host
 from fedlap.operations.cluster.host_names import normalise_url, parse_address
@@ -19,11 +22,12 @@ from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.revocation_messages import MAX_BATCH_LENGTH
+from fedlap.protocol.wording import format_count
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME, format_public_url, format_url
 from fedlap.security.certificates import encode_certificates
 from fedlap.security.generations import DEVICE_PREFIX
 from fedlap.security.machines import ISSUER_NAME
-from fedlap.security.pem_files import read_certificates, read_public_key
+from fedlap.security.pem_files import read_certificates, read_public_keys
 from fedlap.security.tokens import TokenIssuer, load_public_key
 from fedlap.storage.durable import write_output_files
 from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file, write_toml_file
@@ -97,8 +101,8 @@ def trust_attester(
     id_field: str | None = None,
     audience: str | None = None,
     claims: Mapping[str, str] | None = None,
-) -> None:
-    """Trust the root certificates in `pem_path`, or an attestation service's public key, as `name`.
+) -> str:
+    """Trust the roots or an attestation service's public keys in `pem_path` as `name`, and describe them.
 
     If `name` exists, it keeps the options and the claims that are omitted.
     """
@@ -111,12 +115,16 @@ def trust_attester(
     }
     attester: dict[str, object] = previous | {key: value for key, value in options.items() if value}
     if b"PUBLIC KEY-----" in pem_path.read_bytes():
-        load_public_key(public_key := read_public_key(pem_path))
-        attester |= {"type": "service", "public_key": public_key}
+        keys = read_public_keys(pem_path)
+        algorithms = sorted({load_public_key(key).algorithm_name for key in keys})
+        attester |= {"type": "service", "public_key": "".join(keys)}
+        description = f"{format_count(len(keys), 'public key')} for tokens with {' or '.join(algorithms)}"
     elif audience or claims:
         raise InvalidInputError(f"an audience and claims need a service's public key, which {pem_path} lacks")
     else:
-        attester |= {"type": "certificate", "certificates": encode_certificates(read_certificates(pem_path))}
+        roots = _read_roots(pem_path)
+        attester |= {"type": "certificate", "certificates": encode_certificates(roots)}
+        description = f"{format_count(len(roots), 'root certificate')} for devices' chains"
     remedy = f"To do that anyway, first run `fedlap issuer distrust {name}`"
     if previous and attester["type"] != previous["type"]:
         raise ConflictError(f"{pem_path} would change the type of {name}, and its devices' ids. {remedy}")
@@ -127,6 +135,18 @@ def trust_attester(
             f"without their revocations and privacy costs. {remedy}"
         )
     _change_settings(directory, trusted=trusted | {name: attester})
+    return description
+
+
+def _read_roots(path: Path) -> list[x509.Certificate]:
+    for index, root in enumerate(roots := read_certificates(path), start=1):
+        try:
+            validate_root(root)
+        except (ValueError, UnsupportedAlgorithm, x509.DuplicateExtension) as error:
+            raise InvalidInputError(
+                f"certificate {index} of {path} can enrol no device, so remove it: {error}"
+            ) from error
+    return roots
 
 
 @provisioning.serialise_changes
