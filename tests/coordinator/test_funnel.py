@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedlap.aggregation.fleet.fleet_sample import ALL_JOBS, FleetSample
 from fedlap.cli.display import format_status
 from fedlap.cli.fleet import format_funnel
-from fedlap.coordinator.funnel.census import classify_fleet, classify_known_clients
+from fedlap.coordinator.funnel.census import CensusEntry, classify_fleet, classify_known_clients
 from fedlap.coordinator.funnel.summary import FailureSummaries, create_funnel, summarise_failures
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
@@ -158,3 +158,9 @@ def test_a_new_leader_knows_a_revoked_client_s_attributes_from_any_aggregator(is
         leader.merge_snapshot(sample.create_snapshot(3.0), 3.0)
 
     assert leader.get_failed_clients(ALL_JOBS, "revoked").values["phone"].attributes == {"locale": "de"}
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_share_of_a_jobs_own_fault_is_of_the_clients_that_were_offered_the_job():
+    entries = [CensusEntry(code, "", {}, 4, False) for code in ("load_error", "counted", "token_expired")]
+    assert summarise_failures(entries, 24)[1] == ("4 clients cannot load the model",)

@@ -7,6 +7,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from fedlap.cli.fleet import format_funnel
 from fedlap.client.client import Client
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import ModelLoadError
@@ -179,5 +180,49 @@ def test_idle_clients_of_a_healthy_job_are_no_fault():
         await wait_for_codes(cluster, {"short": "job_not_running"})
         await cluster.kill_host(cluster.network.hosts["client-short"])
         await wait_for_codes(cluster, {"short": "offline"})
+
+    run_simulation(run_schedule, settings=SETTINGS)
+
+
+async def start_counted_clients(cluster, **options):
+    await cluster.start_servers()
+    await cluster.start_job(**options.pop("spec", {}))
+    for name in "ab":
+        start_client(cluster, name, **options)
+    await wait_for_codes(cluster, dict.fromkeys("ab", "counted"))
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_unplugged_clients_of_a_stalled_job_are_not_shown_as_counted():
+    async def run_schedule(cluster):
+        await start_counted_clients(cluster, availability=(availability := SwitchedAvailability()))
+        availability.ended.set()
+        await wait_for_codes(cluster, dict.fromkeys("ab", "withdrawn"))
+
+    run_simulation(run_schedule, settings=SETTINGS)
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+@pytest.mark.parametrize("role", ["key-holder", "aggregator"])
+def test_outage_of_servers_is_not_blamed_on_the_clients(role):
+    async def run_schedule(cluster):
+        await start_counted_clients(cluster)
+        for host in cluster.list_hosts(role)[:2]:
+            await cluster.kill_host(host)
+        await asyncio.sleep(60)
+        funnel = await wait_for_codes(cluster, dict.fromkeys("ab", "outage"), timeout_seconds=1)
+        assert all(role.replace("-", " ") in text for text in get_losses(funnel)["outage"].details)
+        assert not (await cluster.get_status()).client_faults
+
+    run_simulation(run_schedule, settings=SETTINGS)
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_funnel_of_a_finished_job_says_what_a_new_leader_does_not_know():
+    async def run_schedule(cluster):
+        await start_counted_clients(cluster, spec={"rounds": 3})
+        await cluster.wait_for_version(3)
+        async with faults.kill(cluster, cluster.find_leader()):
+            assert "version 3 lists 2 updates" in format_funnel(await get_funnel(cluster))
 
     run_simulation(run_schedule, settings=SETTINGS)

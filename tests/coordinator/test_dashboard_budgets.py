@@ -1,0 +1,35 @@
+"""The dashboard's budgets are those of `budget show`, or state their age."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from fedlap.coordinator.dashboard import budgets
+from fedlap.coordinator.state.service_state import ServiceState
+from tests.coordinator.jobs import create_job
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+async def test_budgets_after_a_slow_refresh_show_their_age_and_follow_a_submission(monkeypatch):
+    async def fetch_budgets(leader):
+        clock.now += 8
+        return Mock(describe_limits=lambda: "Limit.", create_table=lambda: [[len(leader.store.state.jobs)]])
+
+    async def get_view():
+        cache.get_view(leader)
+        await asyncio.sleep(0)
+        return cache.get_view(leader)
+
+    clock, cache = SimpleNamespace(now=0.0), budgets.BudgetCache()
+    leader = SimpleNamespace(store=SimpleNamespace(state=ServiceState()))
+    monkeypatch.setattr(budgets, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(budgets, "fetch_budgets", fetch_budgets)
+    await get_view()
+    clock.now += 32
+    assert await get_view() == budgets.BudgetView("Limit. These figures are 40 s old.", [[0]])
+
+    leader.store.state = ServiceState(jobs=(create_job()[1],))
+
+    assert (await get_view()).rows == [[1]]
