@@ -4,14 +4,11 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-import pytest
-
 from fedlap.coordinator.dashboard import budgets
 from fedlap.coordinator.state.service_state import ServiceState
 from tests.coordinator.jobs import create_job
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 async def test_budgets_after_a_slow_refresh_show_their_age_and_follow_a_submission(monkeypatch):
     async def fetch_budgets(leader):
         clock.now += 8

@@ -160,7 +160,6 @@ def test_a_new_leader_knows_a_revoked_client_s_attributes_from_any_aggregator(is
     assert leader.get_failed_clients(ALL_JOBS, "revoked").values["phone"].attributes == {"locale": "de"}
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_share_of_a_jobs_own_fault_is_of_the_clients_that_were_offered_the_job():
     entries = [CensusEntry(code, "", {}, 4, False) for code in ("load_error", "counted", "token_expired")]
     assert summarise_failures(entries, 24)[1] == ("4 clients cannot load the model",)

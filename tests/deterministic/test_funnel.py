@@ -192,7 +192,6 @@ async def start_counted_clients(cluster, **options):
     await wait_for_codes(cluster, dict.fromkeys("ab", "counted"))
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_unplugged_clients_of_a_stalled_job_are_not_shown_as_counted():
     async def run_schedule(cluster):
         await start_counted_clients(cluster, availability=(availability := SwitchedAvailability()))
@@ -202,7 +201,6 @@ def test_unplugged_clients_of_a_stalled_job_are_not_shown_as_counted():
     run_simulation(run_schedule, settings=SETTINGS)
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 @pytest.mark.parametrize("role", ["key-holder", "aggregator"])
 def test_outage_of_servers_is_not_blamed_on_the_clients(role):
     async def run_schedule(cluster):
@@ -217,11 +215,11 @@ def test_outage_of_servers_is_not_blamed_on_the_clients(role):
     run_simulation(run_schedule, settings=SETTINGS)
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_funnel_of_a_finished_job_says_what_a_new_leader_does_not_know():
     async def run_schedule(cluster):
         await start_counted_clients(cluster, spec={"rounds": 3})
-        await cluster.wait_for_version(3)
+        while (await cluster.get_status()).phase != "finished":
+            await asyncio.sleep(1)
         async with faults.kill(cluster, cluster.find_leader()):
             assert "version 3 lists 2 updates" in format_funnel(await get_funnel(cluster))
 

@@ -1,10 +1,9 @@
-"""Timeouts that fit a request also work if a new connection takes longer, or if another request is smaller."""
+"""A timeout that fits a request also works with slow new connections, and beside smaller requests."""
 
 import asyncio
 import contextlib
 from unittest.mock import AsyncMock, Mock
 
-import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -15,10 +14,10 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.runtime import key_holders
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.node import create_node_client
-from fedlap.security.files import load_access_profile, load_node_credentials
+from fedlap.security.files import load_node_credentials
+from fedlap.transport.access import PUBLIC
+from fedlap.transport.config import load_access_profile
 from tests.support.cluster import wait_until
-
-pytestmark = pytest.mark.xfail(strict=True, reason="new")
 
 
 async def test_connection_to_another_site_outlives_the_request_that_timed_out(servers):
@@ -38,7 +37,9 @@ async def test_connection_to_another_site_outlives_the_request_that_timed_out(se
             await http.request_json("GET", f"https://127.0.0.1:{port}/node/ping", timeout_seconds=1)
             return True
 
-    node = await servers.start_node([web.get("/node/ping", lambda _: asyncio.sleep(0, web.Response()))])
+    node = await servers.start_node(
+        [web.get("/node/ping", lambda _: asyncio.sleep(0, web.Response()), roles=PUBLIC)]
+    )
     relay = await asyncio.start_server(relay_late, "127.0.0.1", 0)
     servers.stack.callback(relay.close)
     port = relay.sockets[0].getsockname()[1]

@@ -39,6 +39,8 @@ def format_funnel(funnel: Funnel) -> str:
                 rows.append([*[""] * (len(rows[0]) - 1), f"  {count:,}: {escape_text(text)}"])
         rows.append(create_row(stage.name, stage))
     lines = [f"Job {funnel.job_id} at version {funnel.latest_version}", format_table(rows)]
+    if funnel.note:
+        lines.append(funnel.note)
     if enrolled.is_estimate:
         lines.append("~ marks an estimate.")
     if not values and enrolled.count:

@@ -7,6 +7,8 @@ import itertools
 import math
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients, explain_no_eligible_client
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
 from fedlap.coordinator.aggregators.pool import AggregatorPool
@@ -185,7 +187,12 @@ class Leader:
         fleet.discard_expired_clients(now)
         runner, allocator = self._supervisor.runners.get(job_id), self._supervisor.allocator
         entries = classify_fleet(job, fleet, runner, allocator.find_job_id, now)
-        return create_funnel(job_id, job.latest_version, entries, self._enrolled_count, by)
+        funnel = create_funnel(job_id, job.latest_version, entries, self._enrolled_count, by)
+        if job.history and job.phase != "running" and (runner is None or runner.outcomes.is_estimate):
+            updates = format_count(job.history[-1].counted_count, "update")
+            note = f"The job's clients are unknown here, but version {job.latest_version} lists {updates}."
+            return replace(funnel, note=note)
+        return funnel
 
     def _explain_missing_clients(self, job: JobRecord) -> list[str]:
         if eligibility := job.spec.eligibility:

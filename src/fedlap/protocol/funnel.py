@@ -19,7 +19,7 @@ class LossReason(NamedTuple):
 
 
 LOSS_REASONS = {
-    "not_seen": LossReason("online", "have not checked in with a valid token for a week"),
+    "not_seen": LossReason("online", "have not checked in with a valid token in the past week"),
     "offline": LossReason("online", "are unavailable, or overdue for a check-in"),
     "token_expired": LossReason("online", "have an expired token", True),
     "revoked": LossReason("online", "have a revoked token"),
@@ -39,6 +39,7 @@ LOSS_REASONS = {
     "standby": LossReason("assigned", "are ready to replace a member"),
     "training": LossReason("counted", "are in an open round"),
     "withdrawn": LossReason("counted", "became unavailable or moved to another job during a round"),
+    "outage": LossReason("counted", "cannot deliver, because servers are unavailable"),
     "credential_refused": LossReason("counted", "have a credential that the key holders refuse", True),
     "dropped_out": LossReason("counted", "stopped checking in during a round (crash or lost link)", True),
     "no_update": LossReason("counted", "delivered no valid update in time (hung or slow trainer)", True),
@@ -83,3 +84,5 @@ class Funnel(msgspec.Struct, frozen=True, kw_only=True):
     """Untrusted: the values of the attribute `by` that have the most faults, and then the most clients."""
     attribute_names: tuple[str, ...]
     stages: tuple[FunnelStage, ...]
+    note: str = ""
+    """What the stages cannot show."""

@@ -41,7 +41,7 @@ from fedlap.storage.blobs import BlobStore
 from fedlap.storage.partial_blobs import PartialBlobs
 
 _CALL_TIMEOUT_SECONDS = 60.0  # Above every timeout that callers apply.
-_QUERY_TIMEOUT_SECONDS = 3.0
+_QUERY_TIMEOUT_SECONDS = 5.0  # A new connection to the farthest site takes 2 s.
 _ROUND_TRIP_SAMPLE_COUNT = 64
 _MAX_BLOB_SIZE_COUNT = 1024
 MAX_ATTACHED_BYTES = 2**20

@@ -1,6 +1,7 @@
 """The client with which coordinators and aggregators reach the key holders."""
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import logging
@@ -32,12 +33,13 @@ from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.tokens import TokenVerifier
 from fedlap.transport.config import AccessProfile
 from fedlap.transport.http_client import NODE_KEEPALIVE_SECONDS, HttpClient, create_client_context
-from fedlap.transport.server_identity import create_request_class
+from fedlap.transport.server_identity import IDENTITY_PATH, create_request_class
 
 ResultT = TypeVar("ResultT")
 
 _ADMINISTRATION_TIMEOUT_SECONDS = 2.0
 _RETRY_TIMEOUTS = 5
+_ROUND_PATHS = (api.CHECK_PATH, api.RELEASE_PATH, api.MASK_SUM_PATH)
 _WRITE_PATHS = (api.KEY_PATH, api.REGISTRATION_PATH, api.END_PATH, api.COSTS_PATH)
 """These wait for a commit. A submission that fails at one of them starts again with another descriptor."""
 _MAX_WRITE_TIMEOUT_SECONDS = 300.0
@@ -81,14 +83,14 @@ class KeyHolderClient:
         sample_key: str | None = None,
         operator_holds_keys: bool = False,
         verifier: TokenVerifier | None = None,
+        has_sites: bool = False,
     ) -> None:
         self._operator_holds_keys = operator_holds_keys
         self._http: HttpClient | None = None
         self._start_times: list[float] = []
         self._polls: dict[float, asyncio.Task[tuple[ReplicaReport, ...]]] = {}
-        self._round_timeouts = {
-            path: AdaptiveTimeout() for path in (api.CHECK_PATH, api.RELEASE_PATH, api.MASK_SUM_PATH)
-        }
+        self._round_timeouts = collections.defaultdict[tuple[str, int], AdaptiveTimeout](AdaptiveTimeout)
+        """By path and the magnitude of the size, so that a small request shortens no large one's timeout."""
         urls = profile.coordinator_urls if profile else ()
         self.urls = {f"key-holder-{number}": url for number, url in enumerate(urls, start=1)}
         self.grant_refusal: str | None = None
@@ -109,6 +111,7 @@ class KeyHolderClient:
                 request_class=request_class,
                 uses_proxy=False,
                 keepalive_seconds=NODE_KEEPALIVE_SECONDS,
+                reconnection_path=IDENTITY_PATH if has_sites else None,
             )
             self._leader_finder = LeaderFinder(urls, "key holder")
 
@@ -238,7 +241,7 @@ class KeyHolderClient:
         return decode_message(reply, api.Release) if reply else api.Release(request.contributions)
 
     async def fetch_mask_sum(self, request: api.MaskSumRequest, timeout_seconds: float) -> bytes:
-        return await self._post(api.MASK_SUM_PATH, request, timeout_seconds)
+        return await self._post(api.MASK_SUM_PATH, request, timeout_seconds, request.stop - request.start)
 
     async def _call(
         self,
@@ -250,12 +253,17 @@ class KeyHolderClient:
         return decode_message(await self._post(path, message, timeout_seconds), reply_type)
 
     async def _post(
-        self, path: str, message: object, timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS
+        self,
+        path: str,
+        message: object,
+        timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS,
+        reply_word_count: int = 0,
     ) -> bytes:
         http, body = self.get_http_client(), encode_message(message)
         http = http.bulk_client if path in (api.RELEASE_PATH, api.MASK_SUM_PATH) else http
         poll_seconds = min(timeout_seconds, _MAX_LEADER_POLL_SECONDS)
-        timeout = self._round_timeouts.get(path) or AdaptiveTimeout()
+        magnitude = (len(body) + reply_word_count).bit_length()
+        timeout = self._round_timeouts[path, magnitude] if path in _ROUND_PATHS else AdaptiveTimeout()
         limit_seconds = timeout.get_seconds(2 * timeout_seconds)
         reports: Sequence[ReplicaReport] = ()
         slow_write_count = 0

@@ -27,7 +27,7 @@ from fedlap.security.tokens import TokenVerifier, bind_token, read_unverified_cl
 from fedlap.storage.locks import lock_directory
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.http_client import NODE_KEEPALIVE_SECONDS, HttpClient, create_client_context, get_origin
-from fedlap.transport.server_identity import create_request_class
+from fedlap.transport.server_identity import IDENTITY_PATH, create_request_class
 
 _MAX_OPEN_FILES = 2**20
 _MAX_CACHED_PROOFS = 1024
@@ -56,7 +56,9 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     profile_path = config.key_holder_profile_path
     profile = load_access_profile(profile_path) if profile_path.exists() else None
     verifier = _create_verifier(config, credentials)
-    key_holders = KeyHolderClient(profile, credentials.sample_key, bool(config.operator_holds_keys), verifier)
+    key_holders = KeyHolderClient(
+        profile, credentials.sample_key, bool(config.operator_holds_keys), verifier, bool(config.site)
+    )
     with lock_data_directory(config):
         async with (
             create_node_client(config, credentials, verifier) as http,
@@ -88,6 +90,7 @@ def create_node_client(
         request_class=create_request_class(verifier, credentials.authority_certificates, node_ids),
         uses_proxy=False,
         keepalive_seconds=NODE_KEEPALIVE_SECONDS,
+        reconnection_path=IDENTITY_PATH if config.site else None,
     )
 
 

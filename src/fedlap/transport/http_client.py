@@ -25,6 +25,7 @@ _KEEPALIVE_SECONDS = 60.0
 NODE_KEEPALIVE_SECONDS = 230.0
 """A commit then finds the previous one's connections. Some firewalls drop an idle one after 240 s."""
 _STREAM_TIMEOUT = aiohttp.ClientTimeout(connect=60.0, sock_connect=10.0, sock_read=60.0)
+_RECONNECTION_TIMEOUT = aiohttp.ClientTimeout(total=5.0)
 _MAX_TIMEOUT_FACTOR = 8
 _MAX_ERROR_SIZE_BYTES = 64 * 2**10
 _MAX_REPLY_SIZE_BYTES = 64 * 2**20
@@ -85,6 +86,8 @@ class HttpClient:
 
     `token` can be a function, which is called with the origin of every request.
     With `uses_proxy`, requests follow HTTPS_PROXY and NO_PROXY.
+    With `reconnection_path`, a request that is abandoned without a reply is followed by a GET of that path.
+    It leaves an open connection, whose four round trips might exceed the timeout of every retry.
     """
 
     def __init__(
@@ -97,7 +100,10 @@ class HttpClient:
         request_class: type[aiohttp.ClientRequest] = aiohttp.ClientRequest,
         uses_proxy: bool = True,
         keepalive_seconds: float = _KEEPALIVE_SECONDS,
+        reconnection_path: str | None = None,
     ) -> None:
+        self._reconnection_path = reconnection_path
+        self._reconnections: dict[str, asyncio.Task[None]] = {}
         self._ssl_context = ssl_context
         self._token = token
         self._local_address = local_address
@@ -184,6 +190,8 @@ class HttpClient:
     async def close_connections(self) -> None:
         """Close all connections, including those in use. The next request opens a new one."""
         session, self._session = self._session, None
+        for task in self._reconnections.values():
+            task.cancel()
         if session is not None:
             await session.close()
         if self._bulk_client is not None:
@@ -192,17 +200,34 @@ class HttpClient:
     @contextlib.asynccontextmanager
     async def request(self, method: str, url: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a successful response with its body unread. `options` go to aiohttp."""
+        session, response = self.session, None
         try:
-            async with self.session.request(method, url, allow_redirects=False, **options) as response:
+            async with session.request(method, url, allow_redirects=False, **options) as response:
                 if (protocol := response.connection and response.connection.protocol) is not None:
                     # aiohttp 3.14 can restart this timer after the body. The next request then fails.
                     response.content.on_eof(lambda: setattr(protocol, "read_timeout", None))
                 if response.status >= 300:
                     raise await _read_error(response)
                 yield response
-        except (aiohttp.ClientError, ConnectionError, TimeoutError, ssl.SSLError) as error:
+        except (aiohttp.ClientError, OSError, asyncio.CancelledError) as error:
+            if response is None and isinstance(error, TimeoutError | asyncio.CancelledError):
+                self._start_reconnection(session, get_origin(url))
+            if not isinstance(error, aiohttp.ClientError | ConnectionError | TimeoutError | ssl.SSLError):
+                raise
             cause = (str(error) or type(error).__name__) + self._proxy_settings.describe_route(url)
             raise UnavailableError(f"{method} {url} failed: {cause}") from error
+
+    def _start_reconnection(self, session: aiohttp.ClientSession, origin: str) -> None:
+        async def open_connection(url: str) -> None:
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with session.get(url, timeout=_RECONNECTION_TIMEOUT) as response:
+                    await response.read()
+
+        if self._reconnection_path and session is self._session and origin not in self._reconnections:
+            task = self._reconnections[origin] = asyncio.create_task(
+                open_connection(origin + self._reconnection_path)
+            )
+            task.add_done_callback(lambda _: self._reconnections.pop(origin))
 
     @overload
     async def request_json(

@@ -11,8 +11,8 @@ _MAX_TIMEOUT_SECONDS = 60.0
 _PEAK_DECAY_FACTOR = 0.95
 # A new connection and its request take 4, and TCP's slow start about 12 for 50 MB.
 _ROUND_TRIPS_PER_TRANSFER = 20
-# A longer exchange shows a slow link or a new connection, and not the distance.
-_MAX_ROUND_TRIP_SECONDS = 0.5
+# A longer exchange shows a slow link or a new connection, and not the distance of up to 0.5 s.
+_MAX_ROUND_TRIP_SECONDS = 0.6
 
 
 class ExchangeLatencies:

@@ -8,6 +8,7 @@ import msgspec
 
 from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.errors import FedlapError
 
 _MIN_REFRESH_SECONDS = 5.0
@@ -24,15 +25,23 @@ class BudgetView(msgspec.Struct, frozen=True):
 class BudgetCache:
     def __init__(self) -> None:
         self._view: BudgetView | None = None
-        self._refresh_at = -math.inf
+        self._fetched_at = self._refresh_at = -math.inf
+        self._job_phases: list[tuple[str, str]] = []
+        """At the start of the latest refresh. Another job or phase changes the reservations."""
         self._task: asyncio.Task[None] | None = None
 
     def get_view(self, leader: Leader) -> BudgetView | None:
-        """Return the latest result unless it is outdated, and start a refresh if one is due."""
-        now = time.monotonic()
-        if now >= self._refresh_at and (self._task is None or self._task.done()):
-            self._task = asyncio.create_task(self._refresh_view(leader, now))
-        return self._view if now < self._refresh_at + _MAX_AGE_SECONDS else None
+        """Return the latest result with its age, unless it is outdated. Start a refresh if one is due."""
+        now, job_phases = time.monotonic(), [(job.job_id, str(job.phase)) for job in leader.store.state.jobs]
+        is_due = now >= self._refresh_at or job_phases != self._job_phases
+        if is_due and (self._task is None or self._task.done()):
+            self._job_phases, self._task = job_phases, asyncio.create_task(self._refresh_view(leader, now))
+        if self._view is None or now >= self._refresh_at + _MAX_AGE_SECONDS:
+            return None
+        if (age_seconds := now - self._fetched_at) < 2 * _MIN_REFRESH_SECONDS:
+            return self._view
+        summary = f"{self._view.summary} These figures are {format_duration(age_seconds)} old."
+        return BudgetView(summary, self._view.rows)
 
     async def _refresh_view(self, leader: Leader, start_time: float) -> None:
         try:
@@ -41,4 +50,5 @@ class BudgetCache:
             self._view, self._refresh_at = None, time.monotonic() + _MIN_REFRESH_SECONDS
             return
         self._view, now = BudgetView(budgets.describe_limits(), budgets.create_table()), time.monotonic()
+        self._fetched_at = start_time
         self._refresh_at = now + max(_MIN_REFRESH_SECONDS, _REFRESH_FACTOR * (now - start_time))

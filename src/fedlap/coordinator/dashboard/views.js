@@ -143,7 +143,7 @@ function renderJob(job, isLive) {
   getElement("charts").hidden = !Object.keys(job.charts).length;
   for (const [name, series] of Object.entries(job.charts)) {
     const xLabel = job.rounds_per_point > 1 ? `round (means of ${job.rounds_per_point})` : "round";
-    renderOnChange(`${name}-chart`, series, (container) =>
+    renderOnChange(`${name}-chart`, [series, job.latest_version], (container) =>
       drawChart(container, series, job.latest_version, { ...CHART_OPTIONS[name], xLabel }),
     );
   }
@@ -154,6 +154,7 @@ function renderFunnel(funnel, selectedName) {
   renderChildren("funnel-attribute", [...names].map((name) => createElement("option", {}, name)));
   if (getElement("funnel-attribute").value !== selectedName) getElement("funnel-attribute").value = selectedName;
   renderChildren("funnel", createFunnelRows(funnel));
+  renderChildren("funnel-note", [funnel.note]);
 }
 
 function renderBudgets(budgets) {

@@ -17,6 +17,7 @@ from fedlap.protocol.fleet_messages import SampledClient
 # Above the longest hold of a check-in.
 _OFFLINE_MARGIN_SECONDS = 30.0
 _MAX_CONDITION_LENGTH = 200
+_OUTAGE_SYMPTOMS = ("dropped_out", "no_update", "load_stalled")
 
 
 class CensusEntry(NamedTuple):
@@ -40,10 +41,18 @@ def classify_known_clients(
     }
     if runner is not None:
         is_estimate = runner.outcomes.is_estimate
+        outage, withdrawn_ids = runner.scheduler.outage, runner.scheduler.invitations.withdrawn_ids
         for client, code in runner.outcomes.classify_clients(runner.member_ids):
+            detail = ""
+            if runner.is_running and code == COUNTED and client.client_id in withdrawn_ids:
+                code = "withdrawn"
+            if outage and code in _OUTAGE_SYMPTOMS:
+                code, detail = "outage", outage.message[:_MAX_CONDITION_LENGTH]
             is_current = client.client_id not in entries if runner.is_running else code == COUNTED
             if is_current:
-                entries[client.client_id] = CensusEntry(code, "", client.report.attributes, 1, is_estimate)
+                entries[client.client_id] = CensusEntry(
+                    code, detail, client.report.attributes, 1, is_estimate
+                )
     return entries
 
 

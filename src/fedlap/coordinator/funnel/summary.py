@@ -19,6 +19,8 @@ _MIN_FAULT_SHARE = 0.25
 _REFUSAL_CODES = ("revoked", "policy", "no_examples", "budget_spent")
 # Every large round has a few of these faults. They count for one round, so their share is of its clients.
 _ROUND_FAULT_CODES = ("load_stalled", "dropped_out", "no_update")
+# These concern every job. Any other code is given only to a client that was offered the job.
+_FLEET_CODES = ("token_expired", "revoked", "format")
 # A summary of this many clients takes about a millisecond, and is then reused for a second.
 _CLIENTS_PER_CACHED_SECOND = 1000
 
@@ -91,10 +93,16 @@ def summarise_failures(entries: Collection[CensusEntry], present_count: int) -> 
     """`entries` are those of classify_known_clients."""
     refusals, faults, tallies = [], [], _tally_entries(entries, "")
     counts = {code: tally.detail_counts.total() for code, tally in tallies.items()}
-    round_count = sum(counts.get(code, 0) for code in (COUNTED, "training", "withdrawn", *_ROUND_FAULT_CODES))
+    round_count = sum(
+        counts.get(code, 0) for code in (COUNTED, "training", "withdrawn", "outage", *_ROUND_FAULT_CODES)
+    )
+    offered_count = sum(count for code, count in counts.items() if code not in _FLEET_CODES)
     for code, tally in tallies.items():
         is_fault, is_round_fault = code != COUNTED and LOSS_REASONS[code].is_fault, code in _ROUND_FAULT_CODES
-        if is_fault and counts[code] >= _MIN_FAULT_SHARE * (round_count if is_round_fault else present_count):
+        total_count = (
+            round_count if is_round_fault else present_count if code in _FLEET_CODES else offered_count
+        )
+        if is_fault and counts[code] >= _MIN_FAULT_SHARE * total_count:
             faults.append(describe_loss(code, counts[code], tally.is_estimate))
         if code in _REFUSAL_CODES or (is_fault and not is_round_fault):
             details = tally.detail_counts.most_common(_MAX_DETAIL_COUNT)

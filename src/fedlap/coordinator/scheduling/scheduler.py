@@ -67,7 +67,7 @@ class Scheduler:
         self._min_budget_share = 0.0
         self._cohort_limit = descriptor.max_cohort_size
         """Lower if the privacy budgets would otherwise end before the job."""
-        self._outage: Reason | None = None
+        self.outage: Reason | None = None
         self._interrupted_at = now if job.history else -math.inf
         """The end of the latest failover, pause or outage."""
         self._previous_end = -math.inf
@@ -96,8 +96,8 @@ class Scheduler:
             if code != "below_min_updates" and not is_blocked:
                 return Reason(code, message)
             code, message = "below_min_updates", f"{message}; {invitations.describe_readiness()}"
-        elif self._outage:
-            return self._outage
+        elif self.outage:
+            return self.outage
         else:
             code = "waiting_for_clients"
             message = (
@@ -136,7 +136,7 @@ class Scheduler:
         open_round.handle_event(progress, now)
 
     def record_outage(self, outage: Reason | None, now: float) -> None:
-        self._outage = outage
+        self.outage = outage
         if outage is not None:
             self._interrupted_at = now
         for open_round in self.open_rounds:
