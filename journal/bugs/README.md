@@ -292,3 +292,68 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A restore into a new cluster revoked its `operator.toml`](new-restore-revokes-new-operator.md)
 - [A single key holder with a corrupt descriptor refuses later jobs](new-lost-descriptor-blocks-submissions.md) (closed by the [cost ledger](../cost-ledger.md))
 - [`make test` failed with Debian 12's Python](new-tests-fail-with-debian-python.md)
+
+## Found in release 0.5.0
+
+- [A1: an abandoned trainer call wrote into the next job](r6-A1-abandoned-trainer-call.md)
+- [A2: a correction that failed, came too early or read a changed base passed every check](r6-A2-unverified-correction.md)
+- [A3: the installed version went down, and the client forgot the history that it had verified](r6-A3-installed-version-goes-down.md)
+- [A4: a resync never ended on a damaged base](r6-A4-resync-loops-on-damaged-base.md)
+- [A4: a stale update caused no resync if the check-in was answered first](r6-A4-stale-update-without-resync.md)
+- [A5: an update that was answered `round_closed` was listed after a restore was undone](r6-A5-answer-after-restore.md)
+- [A5: a member with excluded attributes was invited, and its update counted](r6-A5-ineligible-member.md)
+- [A5: a second update replaced a complete one at another aggregator](r6-A5-second-update.md)
+- [B1: expiry deleted jobs that were in use](r6-B1-expiry-of-jobs-in-use.md)
+- [B2: a continuation of a running job started from an early version](r6-B2-origin-version.md)
+- [B3: one flipped bit in a backup prevented the restore of every job](r6-B3-damaged-backup.md)
+- [B3: one full disk blocked all later backups](r6-B3-full-backup-disk.md)
+- [B3: the backup of a cut-off coordinator succeeded with an old version](r6-B3-unconfirmed-backup.md)
+- [B4: an export replaced another, and a killed `apply` could not be repeated](r6-B4-export-publication.md)
+- [B5: an interrupted evaluation kept spending budget](r6-B5-interrupted-evaluation.md)
+- [B5: a suspended client paid for two whole updates of a few steps](r6-B5-suspended-client.md)
+- [B5: `eval` passed chats whose `created_at` made every client skip them](r6-B5-unusable-created-at.md)
+- [B5: wiped clients opened a job that could not finish](r6-B5-wiped-clients.md)
+- [B6: a copy into a running replica lost a blob (partly open)](r6-B6-copy-into-running-replica.md)
+- [B7: a client that met a full disk while loading overwrote its privacy ledger](r6-B7-load-erases-ledger.md)
+- [B7: a merge counted a dead leader's uncommitted release as a branch](r6-B7-uncommitted-release-as-branch.md)
+- [C1: a confirmed `issuer revoke` was lost with one disk, or by the move to a new cluster](r6-C1-lost-device-revocation.md)
+- [C2: `issuer revoke` succeeded, and the device kept training or kept its costs](r6-C2-incomplete-device-revocation.md)
+- [C4: a revocation had no effect or the wrong one, and an empty grant was accepted](r6-C4-ineffective-revocations.md)
+- [C6: one token's delayed requests exhausted a server's memory](r6-C6-delayed-requests.md)
+- [C6: slow downloads filled an aggregator's disk](r6-C6-pinned-downloads.md)
+- [C8: all phones with Android's default certificate subject enrolled as one client](r6-C8-shared-device-id.md)
+- [D1: signed statements of epsilon were false](r6-D1-false-statements-of-epsilon.md)
+- [D2: a wrong clock gave chats a second budget](r6-D2-wrong-clock-second-budget.md)
+- [D3: a running JavaScript client kept its previous policy, and went on sending plain updates](r6-D3-javascript-keeps-previous-policy.md)
+- [D3: a stricter policy did not apply](r6-D3-stricter-policy.md)
+- [D4: a client showed the time or the failure of a call that depends on its chats](r6-D4-visible-trainer-calls.md)
+- [D5: a lost aggregator kept its updates, and could compute another](r6-D5-lost-aggregator.md)
+- [D5: a merge kept the key of a job without noise that the other history had run further](r6-D5-merge-keeps-key.md)
+- [D5: mask seeds stayed on a key holder's disk after an upgrade](r6-D5-stray-mask-seeds.md)
+- [E1: two jobs were admitted on one budget](r6-E1-one-budget-for-two-jobs.md)
+- [E2: `budget show` was wrong, and affordable jobs were refused](r6-E2-budget-show.md)
+- [E3: a plan took missing data for none](r6-E3-missing-data-in-plans.md)
+- [G1: a withdrawal just before round 1 crashed the job's runner](r6-G1-withdrawal-before-round-one.md)
+- [G4: a continuation's downloads deadlocked an aggregator's builds](r6-G4-build-deadlock.md)
+- [G4: an aggregator forgot ended jobs that clients still needed](r6-G4-ended-jobs.md)
+- [G4: one jump's URL served different bytes](r6-G4-jump-bytes.md)
+- [G4: a restarted aggregator told a job's members that they were not invited](r6-G4-loading-job.md)
+- [G5: `cluster drain` returned too early or never](r6-G5-drain.md)
+- [G5: spool quotas assumed that every job uploads](r6-G5-spool-quotas.md)
+- [G9: a custom trainer's stale cancel event ended its client, and a hung call kept it from stopping](r6-G9-custom-trainer-ends-or-hangs-client.md)
+- [G9: an evaluation ended the clients of a running job](r6-G9-evaluation-ends-clients.md)
+- [G10: permitted releases of msgspec corrupted memory](r6-G10-msgspec-corrupts-memory.md)
+- [H2, H7, H8: the funnel showed departed clients as counted, and blamed clients for an outage](r6-H2-funnel.md)
+- [H5: the dashboard showed budgets from before a submission](r6-H5-old-budgets.md)
+- [K2: a single key holder confirmed a revocation that only its disk had](r6-K2-single-key-holder-revocation.md)
+- [K4: `key-holder merge` counts two equal branches of release 0.3.0 once](r6-K4-equal-branches.md)
+- [K17: a replaced machine stays admitted if a wrong clock gave it the later serial](r6-K17-later-serial.md)
+- [K19: an export without its provenance file passed as a pretrained model](r6-K19-export-without-provenance.md)
+- [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
+- [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
+- [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
+- [`clients_failing` divided by the whole fleet](r6-new-failing-share.md)
+- [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
+- [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
+- [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
+- [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
