@@ -1,0 +1,73 @@
+"""Every audited action reaches the audit log and a leader's log lines, with all of its targets."""
+
+import logging
+
+import pytest
+
+from fedlap.coordinator.state import store
+from fedlap.operations import open_operator_client
+from fedlap.operations.job_control.jobs import export_job
+from tests.operations import test_accountability
+from tests.operations.test_accountability import open_users, submit_job
+from tests.revocations.test_list import SERVERS, run_nodes
+from tests.support.cluster import provision_cluster
+
+node_directory = test_accountability.node_directory
+
+
+def list_audit_records(caplog):
+    return [record for record in caplog.records if record.message == "audit"]
+
+
+@pytest.mark.xfail(strict=True, reason="only the writer of an entry logs it")
+async def test_next_leader_logs_the_entries_of_the_last_write(node_directory, caplog, monkeypatch):
+    caplog.set_level(logging.INFO, "fedlap")
+    async with open_users(node_directory) as (root, *_):
+        await root.add_revocation("subject:first")
+        monkeypatch.setattr(store.logger, "disabled", True)
+        await root.add_revocation("subject:second", "subject:third")
+    monkeypatch.undo()
+    async with open_users(node_directory) as (root, *_):
+        await root.list_jobs()
+    records = list_audit_records(caplog)
+    assert [record.target for record in records] == ["subject:first", "subject:second", "subject:third"]
+    assert [record.index for record in records] == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="a long revocation is only summarised")
+async def test_long_revocation_names_every_entry(node_directory, caplog):
+    caplog.set_level(logging.INFO, "fedlap")
+    entries = tuple(f"subject:phone-{index}" for index in range(1500))
+    async with open_users(node_directory) as (root, *_):
+        await root.add_revocation("subject:first")
+        await root.add_revocation(*entries)
+        await root.add_revocation("subject:last")
+        assert [entry.targets for entry in await root.read_audit_log()] == [(), entries, ()]
+    assert sum((getattr(record, "targets", ()) for record in list_audit_records(caplog)), ()) == entries
+
+
+@pytest.mark.xfail(strict=True, reason="a manifest's signature has no entry")
+async def test_signature_of_a_directory_is_recorded_once_per_token(tmp_path, node_directory):
+    async with open_users(node_directory) as (root, _, _, eve):
+        await submit_job(root, tmp_path, "job")
+        for index, user in enumerate((eve, eve, root)):
+            await export_job(user, "job", tmp_path / f"export-{index}", lambda *progress: None)
+        entries = [entry for entry in await root.read_audit_log() if entry.action == "sign"]
+    assert [(entry.actor.subject, entry.target) for entry in entries] == [("eve", "job"), ("root", "job")]
+
+
+@pytest.mark.xfail(strict=True, reason="key holders record no actor")
+async def test_key_holders_log_who_revoked_what(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "fedlap")
+    provision_cluster(tmp_path)
+    async with (
+        run_nodes(tmp_path, *SERVERS),
+        open_operator_client(tmp_path / "key-holders/operator.toml") as operator,
+    ):
+        await operator.add_revocation("subject:phone")
+    (record,) = list_audit_records(caplog)
+    assert (record.actor["subject"], record.action, record.targets) == (
+        "operator",
+        "revoke",
+        ("subject:phone",),
+    )

@@ -1,0 +1,79 @@
+"""The leader signs only what it has checked, and only with a valid certificate."""
+
+import time
+
+import pytest
+
+from fedlap.model import provenance
+from fedlap.model.importer import import_checkpoint
+from fedlap.operations.exports.gguf_export import export_gguf
+from fedlap.operations.job_control.jobs import export_job
+from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.protocol.operator_messages import JobSubmission
+from fedlap.runtime.config import load_node_config
+from fedlap.security.files import load_node_credentials
+from fedlap.security.manifest_signatures import sign_manifest
+from fedlap.storage.blobs import BlobStore
+from tests.operations import test_accountability
+from tests.operations.test_accountability import SPEC, open_users, submit_job
+from tests.support.checkpoints import create_checkpoint
+from tests.support.cluster import create_http_client
+from tests.support.gguf_files import write_gguf
+
+node_directory = test_accountability.node_directory
+
+
+async def submit_gguf_job(client, directory):
+    store = BlobStore(directory / "model")
+    path = write_gguf(create_checkpoint(directory / "source"), directory / "base.gguf")
+    model = import_checkpoint(path, store.write_chunks)
+    await client.submit_job(JobSubmission("job", SPEC, model), store.get_path)
+
+
+@pytest.mark.xfail(strict=True, reason="the leader signs any digest")
+async def test_leader_signs_no_other_file_than_its_own_export(tmp_path, node_directory):
+    async with open_users(node_directory) as (root, alice, _, _):
+        await submit_gguf_job(alice, tmp_path)
+        for user in (alice, root):
+            with pytest.raises(InvalidInputError, match="does not sign"):
+                await user.sign_file("job", 0, compute_digest(b"another model"))
+        assert [entry.action for entry in await root.read_audit_log()] == ["submit"]
+        await export_gguf(alice, "job", tmp_path / "tuned.gguf")
+        assert await alice.sign_file("job", 0, compute_digest((tmp_path / "tuned.gguf").read_bytes()))
+
+
+@pytest.mark.xfail(strict=True, reason="the leader signs any digest")
+async def test_file_signed_by_release_0_5_0_verifies_but_is_not_called_trusted(
+    tmp_path, node_directory, run_command
+):
+    async with open_users(node_directory) as (_, alice, _, _):
+        await submit_gguf_job(alice, tmp_path)
+        await export_gguf(alice, "job", path := tmp_path / "tuned.gguf")
+    command = ("verify", path, "--authority", tmp_path / "authorities.pem")
+    assert "(trusted)" in run_command(*command).stdout
+    key = load_node_credentials(load_node_config(node_directory).credentials_path).manifest_key
+    head_digest = provenance.read_provenance(path).head_digest
+    signature = sign_manifest(
+        key, provenance.compute_signed_digest(head_digest, compute_digest(path.read_bytes()))
+    )
+    sidecar_path = provenance.get_sidecar_path(path)
+    sidecar_path.write_text(sidecar_path.read_text().replace(provenance.read_signature(path), signature))
+    output = run_command(*command).stdout
+    assert "trusted" not in output and "tensors are NOT checked" in output
+
+
+@pytest.mark.xfail(strict=True, reason="the leader signs with an expired certificate")
+async def test_expired_signing_certificate_is_reported_and_signs_nothing(
+    tmp_path, node_directory, monkeypatch
+):
+    async with open_users(node_directory) as (root, *_), create_http_client(tmp_path, "viewer", "x") as http:
+        await submit_job(root, tmp_path, "job")
+        async with http.request("GET", load_node_config(node_directory).url + "/metrics") as response:
+            (line,) = [x for x in (await response.text()).splitlines() if '"signing_certificate"' in x]
+        assert (expiry_unix_seconds := float(line.split()[-1])) > time.time()
+        clock = type("Clock", (), {"time": staticmethod(lambda: expiry_unix_seconds + 1)})
+        monkeypatch.setattr("fedlap.security.manifest_signatures.time", clock)
+        with pytest.raises(ConflictError, match="fedlap cluster renew"):
+            await export_job(root, "job", tmp_path / "export", lambda *progress: None)
+    assert not (tmp_path / "export").exists()

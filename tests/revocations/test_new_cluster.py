@@ -1,0 +1,47 @@
+"""A restore into a cluster with another authority collects the former cluster's later revocations."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from fedlap.operations import open_operator_client
+from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.cluster.provisioning import get_node_directory
+from tests.revocations.test_list import has_stored_entry, request_status, run_nodes
+from tests.support.cluster import provision_cluster, wait_until
+
+NODE_IDS = ("coordinator-1", "aggregator-1")
+
+
+async def revoke_after_backup(directory, entry):
+    """Return the aggregator's directory of chunks."""
+    provision_cluster(directory, key_holder_count=0)
+    chunk_directory = get_node_directory(directory, "aggregator-1") / "data/revocations"
+    async with run_nodes(directory, *NODE_IDS), open_operator_client(directory / "operator.toml") as operator:
+        await operator.list_jobs()
+        await asyncio.to_thread(
+            create_backup, get_node_directory(directory, NODE_IDS[0]), directory / "backup"
+        )
+        await operator.add_revocation(entry)
+        await wait_until(lambda: has_stored_entry(chunk_directory, entry))
+    return chunk_directory
+
+
+@pytest.mark.xfail(strict=True, reason="chunks of another authority are ignored")
+async def test_only_chunks_of_the_backup_s_cluster_return(tmp_path):
+    provision_cluster(directory := tmp_path / "new", key_holder_count=0)
+    for name in ("former", "unrelated"):
+        chunk_directory = await revoke_after_backup(tmp_path / name, f"subject:{name}")
+        target = get_node_directory(directory, "aggregator-1") / "data/revocations"
+        shutil.copytree(chunk_directory, target, dirs_exist_ok=True)
+    restore_backup(tmp_path / "former/backup", get_node_directory(directory, "coordinator-1"))
+    async with run_nodes(directory, *NODE_IDS), open_operator_client(directory / "operator.toml") as operator:
+        await operator.list_jobs()
+        for node_id in NODE_IDS:
+
+            async def is_serving(node_id=node_id):
+                return await request_status(directory, node_id, "unrelated") == 200
+
+            await wait_until(is_serving)
+            assert await request_status(directory, node_id, "former") == 401
