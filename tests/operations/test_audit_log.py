@@ -19,7 +19,6 @@ def list_audit_records(caplog):
     return [record for record in caplog.records if record.message == "audit"]
 
 
-@pytest.mark.xfail(strict=True, reason="only the writer of an entry logs it")
 async def test_next_leader_logs_the_entries_of_the_last_write(node_directory, caplog, monkeypatch):
     caplog.set_level(logging.INFO, "fedlap")
     async with open_users(node_directory) as (root, *_):
@@ -34,7 +33,6 @@ async def test_next_leader_logs_the_entries_of_the_last_write(node_directory, ca
     assert [record.index for record in records] == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="a long revocation is only summarised")
 async def test_long_revocation_names_every_entry(node_directory, caplog):
     caplog.set_level(logging.INFO, "fedlap")
     entries = tuple(f"subject:phone-{index}" for index in range(1500))
@@ -46,7 +44,6 @@ async def test_long_revocation_names_every_entry(node_directory, caplog):
     assert sum((getattr(record, "targets", ()) for record in list_audit_records(caplog)), ()) == entries
 
 
-@pytest.mark.xfail(strict=True, reason="a manifest's signature has no entry")
 async def test_signature_of_a_directory_is_recorded_once_per_token(tmp_path, node_directory):
     async with open_users(node_directory) as (root, _, _, eve):
         await submit_job(root, tmp_path, "job")
@@ -56,7 +53,6 @@ async def test_signature_of_a_directory_is_recorded_once_per_token(tmp_path, nod
     assert [(entry.actor.subject, entry.target) for entry in entries] == [("eve", "job"), ("root", "job")]
 
 
-@pytest.mark.xfail(strict=True, reason="key holders record no actor")
 async def test_key_holders_log_who_revoked_what(tmp_path, caplog):
     caplog.set_level(logging.INFO, "fedlap")
     provision_cluster(tmp_path)
@@ -71,3 +67,15 @@ async def test_key_holders_log_who_revoked_what(tmp_path, caplog):
         "revoke",
         ("subject:phone",),
     )
+
+
+@pytest.mark.xfail(strict=True, reason="the key holders have only log lines, and no stored audit log")
+async def test_audit_log_has_a_revocation_at_the_operator_s_own_key_holders(tmp_path):
+    provision_cluster(tmp_path)
+    async with (
+        run_nodes(tmp_path, *SERVERS),
+        open_operator_client(tmp_path / "operator.toml") as operator,
+        open_operator_client(tmp_path / "key-holders/operator.toml") as key_holder_operator,
+    ):
+        await key_holder_operator.add_revocation("subject:phone")
+        assert "subject:phone" in str(await operator.read_audit_log())

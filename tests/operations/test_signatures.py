@@ -1,6 +1,7 @@
 """The leader signs only what it has checked, and only with a valid certificate."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -31,7 +32,6 @@ async def submit_gguf_job(client, directory):
     await client.submit_job(JobSubmission("job", SPEC, model), store.get_path)
 
 
-@pytest.mark.xfail(strict=True, reason="the leader signs any digest")
 async def test_leader_signs_no_other_file_than_its_own_export(tmp_path, node_directory):
     async with open_users(node_directory) as (root, alice, _, _):
         await submit_gguf_job(alice, tmp_path)
@@ -43,7 +43,6 @@ async def test_leader_signs_no_other_file_than_its_own_export(tmp_path, node_dir
         assert await alice.sign_file("job", 0, compute_digest((tmp_path / "tuned.gguf").read_bytes()))
 
 
-@pytest.mark.xfail(strict=True, reason="the leader signs any digest")
 async def test_file_signed_by_release_0_5_0_verifies_but_is_not_called_trusted(
     tmp_path, node_directory, run_command
 ):
@@ -63,7 +62,6 @@ async def test_file_signed_by_release_0_5_0_verifies_but_is_not_called_trusted(
     assert "trusted" not in output and "tensors are NOT checked" in output
 
 
-@pytest.mark.xfail(strict=True, reason="the leader signs with an expired certificate")
 async def test_expired_signing_certificate_is_reported_and_signs_nothing(
     tmp_path, node_directory, monkeypatch
 ):
@@ -71,8 +69,9 @@ async def test_expired_signing_certificate_is_reported_and_signs_nothing(
         await submit_job(root, tmp_path, "job")
         async with http.request("GET", load_node_config(node_directory).url + "/metrics") as response:
             (line,) = [x for x in (await response.text()).splitlines() if '"signing_certificate"' in x]
-        assert (expiry_unix_seconds := float(line.split()[-1])) > time.time()
-        clock = type("Clock", (), {"time": staticmethod(lambda: expiry_unix_seconds + 1)})
+        expiry_unix_seconds = float(line.split()[-1])
+        assert expiry_unix_seconds > time.time()
+        clock = SimpleNamespace(time=lambda: expiry_unix_seconds + 1)
         monkeypatch.setattr("fedlap.security.manifest_signatures.time", clock)
         with pytest.raises(ConflictError, match="fedlap cluster renew"):
             await export_job(root, "job", tmp_path / "export", lambda *progress: None)

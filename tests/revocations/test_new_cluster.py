@@ -3,8 +3,6 @@
 import asyncio
 import shutil
 
-import pytest
-
 from fedlap.operations import open_operator_client
 from fedlap.operations.backups.backup import create_backup, restore_backup
 from fedlap.operations.cluster.provisioning import get_node_directory
@@ -28,7 +26,6 @@ async def revoke_after_backup(directory, entry):
     return chunk_directory
 
 
-@pytest.mark.xfail(strict=True, reason="chunks of another authority are ignored")
 async def test_only_chunks_of_the_backup_s_cluster_return(tmp_path):
     provision_cluster(directory := tmp_path / "new", key_holder_count=0)
     for name in ("former", "unrelated"):

@@ -119,7 +119,7 @@ async def check_exports(cluster, job_id):
     assert [(entry.actor.role, entry.target) for entry in entries] == [("operator", job_id)] * 3
     assert entries[0].detail == f"file {compute_digest(data)} as version 6"
     output = await run_command("verify", "tuned.gguf", "--authority", "ca.pem")
-    assert "tensors are NOT checked" in output and compute_digest(data) in output
+    assert "has rebuilt the file" in output and compute_digest(data) in output
 
 
 async def test_continuation_of_a_job_on_all_values_uses_the_file_and_exports_a_delta_from_it(

@@ -33,10 +33,12 @@ def _format_verification(export: "Verification") -> str:
     from fedlap.model.provenance import describe_unfinished_version
 
     content = "the provenance and the file's digest" if export.file_digest else "all tensors and all assets"
-    if export.file_digest:
+    if export.file_digest and export.signer and export.signer.is_file_rebuilt:
+        history = f"The signer has rebuilt the file {export.file_digest} from this version."
+    elif export.file_digest:
         history = (
-            "Its rounded tensors are NOT checked. The job's submitter or an operator declared them to be "
-            f"this version, and `cluster audit-log` shows who signed the file {export.file_digest}."
+            "Its rounded tensors are NOT checked: no coordinator has rebuilt the file "
+            f"{export.file_digest}. A new export of this version is checked."
         )
     elif export.replayed_patch_count is None:
         history = "Earlier versions' weights were not replayed; `job export --history` includes them."
@@ -48,7 +50,10 @@ def _format_verification(export: "Verification") -> str:
     if export.signer is None:
         origin = "unknown, because the export is unsigned"
     else:
-        trust = "trusted" if export.is_origin_trusted else "NOT checked; pass --authority"
+        trust = (
+            "trusted" if export.is_origin_trusted else "a given authority, but it has NOT checked the file"
+        )
+        trust = trust if export.is_authority_checked else "NOT checked; pass --authority"
         signer = export.signer
         origin = f"{escape_text(signer.node_id)} of authority {signer.authority_fingerprint} ({trust})"
     return (

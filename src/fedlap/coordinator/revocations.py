@@ -17,7 +17,10 @@ from fedlap.protocol.revocation_messages import Lease
 from fedlap.runtime.revocations.owner import RevocationOwner, compute_lease_seconds
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.tasks import run_all
+from fedlap.security.certificates import load_certificates
 from fedlap.security.machines import parse_machine_id
+from fedlap.security.manifest_signatures import get_fingerprint
+from fedlap.security.signed_revocations import VerifiedChunk
 from fedlap.security.signed_urls import compute_key_digest
 from fedlap.security.tokens import read_unverified_claims
 
@@ -39,6 +42,12 @@ class ClusterRevocations(RevocationOwner):
 
     async def collect_lost_entries(self) -> None:
         """After a restore, only the aggregators know the revocations that are newer than the backup."""
+
+        def add_fingerprints(state: ServiceState) -> ServiceState:
+            fingerprints = {*state.authority_fingerprints, *self._list_fingerprints()}
+            return replace(state, authority_fingerprints=tuple(sorted(fingerprints)))
+
+        await self._store.update_state(add_fingerprints)
         if (awaited_ids := self._store.state.awaited_aggregator_ids) is None:
             return
 
@@ -83,9 +92,17 @@ class ClusterRevocations(RevocationOwner):
             0.0 if node_id in self._replica_urls else compute_stall_timeout(float("inf"))
         )
 
-    def _get_authorities(self, node_id: str) -> str:
-        retired = self._node.credentials.retired_certificates if self._is_collecting_from(node_id) else ""
-        return super()._get_authorities(node_id) + retired
+    def _may_return_chunk(self, chunk: VerifiedChunk, node_id: str) -> bool:
+        fingerprints = {*self._store.state.authority_fingerprints, *self._list_fingerprints()}
+        is_collected = self._is_collecting_from(node_id) and chunk.authority_fingerprint in fingerprints
+        return is_collected or super()._may_return_chunk(chunk, node_id)
+
+    def _list_fingerprints(self) -> list[str]:
+        credentials = self._node.credentials
+        certificates = load_certificates(
+            credentials.authority_certificates + credentials.retired_certificates
+        )
+        return list(map(get_fingerprint, certificates))
 
     def _is_collecting_from(self, node_id: str) -> bool:
         state = self._store.state

@@ -1,13 +1,16 @@
 """The key holders' revocation list: a log in their record, and its owner."""
 
 import asyncio
+import logging
+import time
 from collections.abc import Awaitable, Callable, Collection, Iterator
 
-from fedlap.protocol.accountability import Actor
+from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import Log, LogLoader, LogReference
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
+from fedlap.runtime.audit_lines import log_audit_entry
 from fedlap.runtime.revocations.owner import RevocationOwner
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.signals import ChangeSignal
@@ -15,6 +18,8 @@ from fedlap.security.generations import DEVICE_PREFIX, parse_client_hash
 
 # A coordinator copies the list every 2 s, and callers wait 10 s for a reply.
 _COPY_TIMEOUT_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
 
 
 class Revocations:
@@ -86,3 +91,6 @@ class KeyHolderRevocations(RevocationOwner):
 
     async def _commit_log(self, log: Log[str], actor: Actor | None) -> None:
         await self._record_log(log)
+        if actor and (entries := log[len(self._log) :]):
+            entry = AuditEntry(time.time(), actor, "revoke", f"{len(entries)} entries", targets=entries)
+            log_audit_entry(logger, entry)

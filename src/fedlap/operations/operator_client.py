@@ -21,6 +21,8 @@ from fedlap.protocol.accountability import (
     SIGNATURE_PATH,
     AuditEntry,
     AuditLogPage,
+    FileRequest,
+    MatrixType,
     SignatureReply,
 )
 from fedlap.protocol.attributes import RELEASE_ATTRIBUTE, validate_attribute_name
@@ -55,6 +57,7 @@ _CALL_TIMEOUT_SECONDS = 10.0
 # For a reply that keeps arriving. A long job's status has megabytes, and a retry would start it again.
 _REPLY_TIMEOUT_SECONDS = 600.0
 _REVOCATION_WAIT_SECONDS = 4.0
+_SIGNATURE_WAIT_SECONDS = 4.0
 _LEADER_POLL_SECONDS = 1.0
 # A submission returns once a majority of coordinators holds the whole model.
 _SUBMIT_TIMEOUT_SECONDS = 1800.0
@@ -246,10 +249,22 @@ class OperatorClient:
         path = SIGNATURE_PATH.format(job_id=quote(job_id, safe=""), version=version)
         return (await self._call_leader("GET", path, None, SignatureReply)).signature
 
-    async def sign_file(self, job_id: str, version: int, digest: str) -> str | None:
-        """Like get_signature, for the manifest together with a file that was made from its version."""
+    async def sign_file(
+        self,
+        job_id: str,
+        version: int,
+        digest: str,
+        matrix_type: MatrixType | None = None,
+        *,
+        has_delta: bool = False,
+    ) -> SignatureReply:
+        """Wait until the leader has rebuilt the GGUF export with `digest`, and return its signatures."""
         path = FILE_SIGNATURE_PATH.format(job_id=quote(job_id, safe=""), version=version, digest=digest)
-        return (await self._call_leader("POST", path, None, SignatureReply)).signature
+        request = FileRequest(matrix_type, has_delta, _SIGNATURE_WAIT_SECONDS)
+        while True:
+            reply: SignatureReply = await self._call_leader("POST", path, request, SignatureReply)
+            if not reply.is_pending:
+                return reply
 
     async def read_audit_log(self) -> list[AuditEntry]:
         """Return all entries, oldest first."""

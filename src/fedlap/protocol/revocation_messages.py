@@ -16,6 +16,7 @@ COPY_PATH = "/key-holder/v1/revocation-copies"  # POST SavedCopy -> empty
 
 MAX_BATCH_LENGTH = 20_000
 MAX_MESSAGE_SIZE_BYTES = 32 * 2**20
+_ChunkId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 
 
 class Revocation(Message, frozen=True):
@@ -65,9 +66,11 @@ class ListUpdate(Message, frozen=True):
 class ListStatus(Message, frozen=True):
     local_time: float
     """The node's monotonic clock."""
-    chunk_ids: tuple[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")], ...] = ()
+    chunk_ids: tuple[_ChunkId, ...] = ()
     has_unread_files: bool = False
     """A stored chunk is unreadable, so a later status may have further ones."""
+    foreign_chunk_ids: tuple[_ChunkId, ...] = ()
+    """Stored chunks of another cluster, which the node does not apply. A restore may collect them."""
 
 
 class SavedCopy(Message, frozen=True):

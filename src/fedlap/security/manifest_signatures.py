@@ -37,6 +37,7 @@ _VERIFICATION_ERRORS = (
 class _Claims(msgspec.Struct):
     manifest_digest: Digest
     iat: int
+    is_file_rebuilt: bool = False
 
 
 @dataclass(frozen=True)
@@ -48,13 +49,16 @@ class Signer:
     """The signer's own claim."""
     expiry_unix_seconds: int
     """Of the signing certificate."""
+    is_file_rebuilt: bool = False
+    """The signer has rebuilt the GGUF file or delta. Release 0.5.0 signed any declared digest."""
 
 
-def sign_manifest(key: KeyPair, manifest_digest: str) -> str:
+def sign_manifest(key: KeyPair, manifest_digest: str, *, is_file_rebuilt: bool = False) -> str:
     """`key.public` holds the signing certificate, then its authority's."""
     chain = [each.public_bytes(serialization.Encoding.DER) for each in load_certificates(key.public)]
+    claims = {"aud": _AUDIENCE, "manifest_digest": manifest_digest, "iat": int(time.time())}
     return jwt.encode(
-        {"aud": _AUDIENCE, "manifest_digest": manifest_digest, "iat": int(time.time())},
+        claims | ({"is_file_rebuilt": True} if is_file_rebuilt else {}),
         jwt.Key.load(key.private, "EdDSA"),
         headers={"x5c": [base64.b64encode(each).decode() for each in chain]},
     )
@@ -93,7 +97,11 @@ def verify_manifest_signature(
         raise IntegrityError(f"the signature is for manifest {claims.manifest_digest}, not {manifest_digest}")
     node_id = certificate.subject.rfc4514_string().removeprefix("CN=")
     return Signer(
-        node_id, get_fingerprint(authority), claims.iat, int(certificate.not_valid_after_utc.timestamp())
+        node_id,
+        get_fingerprint(authority),
+        claims.iat,
+        int(certificate.not_valid_after_utc.timestamp()),
+        claims.is_file_rebuilt,
     )
 
 

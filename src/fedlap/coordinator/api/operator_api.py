@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import re
-import time
 from collections.abc import Callable, Iterator
 
 import msgspec
@@ -19,21 +18,21 @@ from fedlap.coordinator.api.planning_inputs import (
     fetch_policy,
     require_fleet_sample,
 )
+from fedlap.coordinator.api.signatures import ExportSigner
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.api.submission import Retention, Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.state.audit_log import add_targets
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job
-from fedlap.model.provenance import compute_signed_digest
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import (
     AUDIT_LOG_PATH,
     FILE_SIGNATURE_PATH,
     SIGNATURE_PATH,
     Actor,
-    AuditEntry,
     AuditLogPage,
-    SignatureReply,
+    FileRequest,
 )
 from fedlap.protocol.attributes import RELEASE_ATTRIBUTE
 from fedlap.protocol.budget_messages import BUDGETS_PATH
@@ -42,7 +41,6 @@ from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputEr
 from fedlap.protocol.funnel import FUNNEL_PATH
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
 from fedlap.runtime.node import NodeContext
-from fedlap.security.manifest_signatures import sign_manifest
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.file_response import send_file
 from fedlap.transport.server import create_response, get_identity, read_message
@@ -64,7 +62,7 @@ class OperatorApi:
         self._require_leader = require_leader
         self._retention = Retention(node.config.retained_job_count)
         self._aggregator_peers = node.config.aggregators
-        self._manifest_key = node.credentials.manifest_key
+        self._signer = ExportSigner(node.credentials.manifest_key)
         self._space = space
         self._staging = BlobStaging(blobs, self._space)
         self.routes = [
@@ -249,28 +247,26 @@ class OperatorApi:
 
     async def _sign_version(self, request: web.Request) -> web.Response:
         version = _parse_index("version", request.match_info["version"])
-        job = (await self._confirm_leader()).store.state.get_job(request.match_info["job_id"])
-        if version > job.latest_version:
-            raise NotFoundError(f"job {job.job_id} has versions 0 to {job.latest_version}, not {version}")
-        key = self._manifest_key
-        digest = compute_signed_digest(job.manifest_digests[version], request.match_info.get("digest"))
-        return create_response(SignatureReply(None if key is None else sign_manifest(key, digest)))
+        leader = await self._confirm_leader()
+        job = leader.store.state.get_job(request.match_info["job_id"])
+        return create_response(await self._signer.sign_version(leader, job, version, _get_actor(request)))
 
     async def _sign_file(self, request: web.Request) -> web.Response:
-        """The leader never sees the file, so it commits who declared it before it returns the signature."""
-        response, actor = await self._sign_version(request), _get_actor(request)
-        job_id, version, digest = (request.match_info[name] for name in ("job_id", "version", "digest"))
-        leader = self._require_leader()
+        message = await read_message(request, FileRequest) if request.body_exists else FileRequest()
+        version, digest = _parse_index("version", request.match_info["version"]), request.match_info["digest"]
+        leader, actor = await self._confirm_leader(), _get_actor(request)
         leader.blobs.store.get_path(digest)  # Refuses a malformed digest.
-        _get_controlled_job(leader.store.state, job_id, actor)
-        entry = AuditEntry(time.time(), actor, "sign", job_id, f"file {digest} as version {version}")
-        await leader.store.update_state(lambda state: replace(state, audit_log=state.audit_log.append(entry)))
-        return response
+        job = _get_controlled_job(leader.store.state, request.match_info["job_id"], actor)
+        return create_response(await self._signer.sign_file(leader, job, version, actor, digest, message))
 
     async def _get_audit_log(self, request: web.Request) -> web.Response:
         start = _parse_index("start", request.query.get("start", "0"))
-        log = (await self._confirm_leader()).store.state.audit_log
-        return create_response(AuditLogPage(log[start : start + _AUDIT_PAGE_LENGTH], len(log)))
+        state, entries, target_count = (await self._confirm_leader()).store.state, [], 0
+        for entry in state.audit_log[start : start + _AUDIT_PAGE_LENGTH]:
+            entries.append(add_targets(entry, state))
+            if (target_count := target_count + len(entries[-1].targets)) >= _AUDIT_PAGE_LENGTH:
+                break
+        return create_response(AuditLogPage(tuple(entries), len(state.audit_log)))
 
 
 def _get_controlled_job(state: ServiceState, job_id: str, actor: Actor) -> JobRecord:

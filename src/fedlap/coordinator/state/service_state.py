@@ -175,7 +175,9 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
     """Every pause, resume, cancel, drain and CDN command that an operator has requested."""
     unlogged_entry_count: int = 0
-    """The last entries of `audit_log` that a restore has added, until a leader has logged them."""
+    """The last entries of `audit_log` from the latest write or a restore. A new leader logs them."""
+    authority_fingerprints: tuple[str, ...] = ()
+    """The authorities that have signed this history's revocations. A restore collects their chunks."""
 
     def find_job(self, job_id: str) -> JobRecord | None:
         return next((job for job in reversed(self.jobs) if job.job_id == job_id), None)

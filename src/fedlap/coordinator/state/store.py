@@ -7,17 +7,17 @@ import time
 from collections.abc import Callable, Collection
 from typing import NamedTuple, cast
 
-import msgspec
 from msgspec.structs import replace
 
 from fedlap.coordinator.clock import get_time
-from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
+from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, add_targets, record_changes
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, start_queued_jobs
 from fedlap.failpoints import current_round
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.device_messages import RecordPosition
 from fedlap.replication.service import Leadership
+from fedlap.runtime.audit_lines import log_audit_entry
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.generations import list_token_keys
 from fedlap.security.roles import USER_ROLES, Role
@@ -34,6 +34,12 @@ class _Update(NamedTuple):
     actor: Actor
     context: contextvars.Context
     outcome: asyncio.Future[None]
+
+
+def _log_latest_entries(state: ServiceState) -> None:
+    start = len(state.audit_log) - state.unlogged_entry_count
+    for index, entry in enumerate(state.audit_log[start:], start):
+        log_audit_entry(logger, add_targets(entry, state), index=index)
 
 
 class StateStore:
@@ -63,6 +69,7 @@ class StateStore:
         self.state = state
         self._sequence = 1
         self.changed = ChangeSignal()
+        _log_latest_entries(state)  # Their writer may have lost its leadership before it logged them.
 
     @property
     def position(self) -> RecordPosition:
@@ -129,13 +136,13 @@ class StateStore:
                 new_state = start_queued_jobs(update.transition(state), get_time())
                 if entries := new_state.revocations[len(state.revocations) :]:
                     self._latest_revocations = set(entries)
-                new_state = replace(new_state, unlogged_entry_count=0)
                 state = record_changes(state, new_state, update.actor, time.time())
             except Exception as error:
                 errors[index] = error
         try:
             if state != self.state:
-                await self._write_state(state)
+                added_count = len(state.audit_log) - len(self.state.audit_log)
+                await self._write_state(replace(state, unlogged_entry_count=added_count))
         except Exception as error:
             errors = dict.fromkeys(range(len(updates)), error)
         for index, update in enumerate(updates):
@@ -157,8 +164,7 @@ class StateStore:
         encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)
         await asyncio.gather(*map(self._blobs.write_blob, encoded.new_indexes))
         await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
-        for entry in state.audit_log[len(self.state.audit_log) - self.state.unlogged_entry_count :]:
-            logger.info("audit", extra=msgspec.to_builtins(entry))
+        _log_latest_entries(state)
         versions = {job.job_id: job.latest_version for job in self.state.jobs if job.is_started}
         if any(job.latest_version > versions[job.job_id] for job in state.jobs if job.job_id in versions):
             self._leadership.record_progress()

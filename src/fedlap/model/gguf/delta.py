@@ -10,7 +10,7 @@ from typing import BinaryIO
 import numpy as np
 
 from fedlap.model.tensor_file import CHUNK_SIZE_BYTES
-from fedlap.protocol.encoding import Count, Digest, Message
+from fedlap.protocol.encoding import Count, Digest, Message, encode_message
 from fedlap.protocol.errors import IntegrityError
 
 
@@ -42,6 +42,13 @@ def write_delta_body(base_path: Path, model_path: Path, header: DeltaHeader, out
     with model_path.open("rb") as model:
         output.writelines(map(compressor.compress, _iterate_xor(model, base_path, header)))
     output.write(compressor.flush())
+
+
+def write_delta_content(base_path: Path, model_path: Path, header: DeltaHeader, output_path: Path) -> None:
+    """Write the part of a delta that follows its provenance."""
+    with output_path.open("wb") as output:
+        output.write(encode_message(header) + b"\n")
+        write_delta_body(base_path, model_path, header, output)
 
 
 def apply_delta_body(base_path: Path, body: BinaryIO, header: DeltaHeader, output_path: Path) -> None:

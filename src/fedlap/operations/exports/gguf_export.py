@@ -6,11 +6,11 @@ import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, get_args
+from typing import get_args
 
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.model import provenance
-from fedlap.model.gguf.delta import DeltaHeader, apply_delta_body, write_delta_body
+from fedlap.model.gguf.delta import DeltaHeader, apply_delta_body, write_delta_content
 from fedlap.model.gguf.exporter import GgufExporter, get_base, list_gguf_blobs
 from fedlap.operations.exports.verification import Verification, verify_export
 from fedlap.operations.job_control.jobs import (
@@ -21,7 +21,8 @@ from fedlap.operations.job_control.jobs import (
     warn_if_unfinished,
 )
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.accountability import MatrixType as MatrixType
+from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError
 from fedlap.protocol.statistics import Gain
 from fedlap.storage.blobs import BlobStore, compute_file_digest
@@ -29,7 +30,6 @@ from fedlap.storage.durable import create_directory_durably, sync_directory, syn
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.storage.scratch import open_scratch_directory
 
-MatrixType = Literal["Q8_0", "F16", "F32"]
 MIN_KEPT_SHARE = 0.95
 
 
@@ -111,17 +111,16 @@ async def export_gguf(
         store, model_path = BlobStore(path.with_name("blobs"), is_durable=False), path.with_name("model")
         chain = await download_chain(client, status, version, store, list_gguf_blobs, report_progress)
         privacy = describe_privacy(chain.descriptor)
-
-        async def sign_file(path: Path) -> tuple[str, str | None]:
-            digest = await asyncio.to_thread(compute_file_digest, path)
-            return digest, await client.sign_file(status.job_id, version, digest)
-
         report_progress("Quantising tensors", 0, None)
         exporter = await asyncio.to_thread(GgufExporter, chain, version, store.get_path)
         gain = status.quality.gain if version == status.latest_version else None
         header_bytes, share = await asyncio.to_thread(_write_model, exporter, model_path, matrix_type, gain)
-        digest, signature = await sign_file(model_path)
+        digest = await asyncio.to_thread(compute_file_digest, model_path)
+        report_progress("Waiting for the leader to rebuild and sign the file", 0, None)
+        reply = await client.sign_file(status.job_id, version, digest, matrix_type, has_delta=as_delta)
+        signature = reply.signature
         if as_delta:
+            content_path = path.with_name("content")
             header = DeltaHeader(
                 base_header_bytes=exporter.base_header_bytes,
                 header_bytes=header_bytes,
@@ -129,20 +128,19 @@ async def export_gguf(
                 digest=digest,
                 signature=signature,
             )
-            with (
-                (content_path := path.with_name("content")).open("w+b") as content,
-                path.open("wb") as output,
-            ):
-                content.write(encode_message(header) + b"\n")
-                await asyncio.to_thread(write_delta_body, exporter.base_path, model_path, header, content)
-                content.flush()
-                digest, signature = await sign_file(content_path)
+            await asyncio.to_thread(write_delta_content, exporter.base_path, model_path, header, content_path)
+            digest = await asyncio.to_thread(compute_file_digest, content_path)
+            if signature is not None and digest != reply.delta_digest:
+                raise IntegrityError(
+                    f"the delta has SHA-256 {digest}, but the leader signed {reply.delta_digest}. "
+                    "Export with the coordinators' release of fedlap and of zlib"
+                )
+            with content_path.open("rb") as content, path.open("wb") as output:
                 output.write(
                     provenance.DELTA_MAGIC
-                    + provenance.encode_provenance(chain, version, signature, privacy, digest)
+                    + provenance.encode_provenance(chain, version, reply.delta_signature, privacy, digest)
                     + b"\n"
                 )
-                content.seek(0)
                 await asyncio.to_thread(shutil.copyfileobj, content, output)
         else:
             provenance.write_provenance(chain, version, model_path.replace(path), signature, privacy, digest)

@@ -19,7 +19,9 @@ class Verification(provenance.VerifiedExport):
     signer: Signer | None
     """None if the export is unsigned."""
     is_origin_trusted: bool
-    """The signer belongs to one of the given authorities. Anybody can sign with an authority of their own."""
+    """The signer belongs to one of the given authorities, and has checked the content that it signed."""
+    is_authority_checked: bool
+    """The first of these two. Anybody can sign with an authority of their own."""
 
 
 def verify_export(
@@ -37,11 +39,13 @@ def verify_export(
     if trusted_authorities is not None:
         _require_trusted_signer(signer, trusted_authorities, received_at)
     verify_statement(chain, provenance.read_statement(directory), is_signed=signature is not None)
+    is_content_checked = signer is not None and (signer.is_file_rebuilt or digest == chain.head_digest)
     return Verification(
         **vars(provenance.verify_export(directory)),
         privacy=describe_privacy(chain.descriptor),
         signer=signer,
-        is_origin_trusted=trusted_authorities is not None,
+        is_origin_trusted=trusted_authorities is not None and is_content_checked,
+        is_authority_checked=trusted_authorities is not None,
     )
 
 

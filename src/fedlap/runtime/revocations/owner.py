@@ -102,9 +102,13 @@ class RevocationOwner(abc.ABC):
     def _get_max_lease_seconds(self, node_id: str) -> float:
         return compute_lease_seconds()
 
-    def _get_authorities(self, node_id: str) -> str:
-        """Return those whose chunks `node_id` may return to the list. A retired one may be stolen."""
-        return self._node.credentials.authority_certificates
+    def _may_return_chunk(self, chunk: VerifiedChunk, node_id: str) -> bool:
+        """Return whether `node_id` may add `chunk` to the list. A retired authority may be stolen."""
+        return chunk.is_signed_by(self._node.credentials.authority_certificates)
+
+    def _is_collecting_from(self, node_id: str) -> bool:
+        """Return whether a restore awaits the chunks of `node_id`."""
+        return False
 
     async def _record_collection(self, node_id: str, has_unread_files: bool) -> None:  # noqa: B027
         """The list has all entries that `node_id` can return now."""
@@ -169,7 +173,7 @@ class RevocationOwner(abc.ABC):
         if chunk.chunk_id in self._obsolete_ids:
             return
         if entries := await asyncio.to_thread(self._select_new_entries, chunk.entries):
-            if not chunk.is_signed_by(self._get_authorities(node_id)):
+            if not self._may_return_chunk(chunk, node_id):
                 raise ForbiddenError(f"no current authority has signed its chunk {chunk.chunk_id}")
             await self.add_entries(entries)
 
@@ -298,6 +302,9 @@ class RevocationOwner(abc.ABC):
                 session.end_time, session.acknowledged_renewal = end_time, renewal
         self._answered.notify()
         extra_ids = [key for key in status.chunk_ids if key not in chunks and key not in self._rejected_ids]
+        if self._is_collecting_from(node_id):
+            handled_ids = self._rejected_ids | self._obsolete_ids
+            extra_ids += [key for key in status.foreign_chunk_ids if key not in handled_ids]
         # One chunk per update, so that a long collection interrupts no lease.
         if chunk_id := next((key for key in extra_ids if key not in self._obsolete_ids), None):
             chunk = self._receiver.store.chunks.get(chunk_id) or await fetch_chunk(
@@ -307,7 +314,7 @@ class RevocationOwner(abc.ABC):
                 await self.merge_chunk(chunk, node_id)
                 self._obsolete_ids.add(chunk_id)
             except ForbiddenError as error:
-                logger.warning("%s applies revocations alone; review and repeat them: %s", node_id, error)
+                logger.warning("only %s has some revocations; review and repeat them: %s", node_id, error)
                 self._rejected_ids.add(chunk_id)
         else:
             await self._record_collection(node_id, status.has_unread_files)

@@ -127,7 +127,10 @@ class RevocationReceiver:
         return self._get_status()
 
     def _get_status(self) -> api.ListStatus:
-        return api.ListStatus(time.monotonic(), tuple(self.store.chunks), bool(self.store.unread_paths))
+        store = self.store
+        return api.ListStatus(
+            time.monotonic(), tuple(store.chunks), bool(store.unread_paths), tuple(store.foreign_chunks)
+        )
 
     async def _handle_update(self, request: web.Request) -> web.Response:
         update = await read_message(request, api.ListUpdate, api.MAX_MESSAGE_SIZE_BYTES)
@@ -139,7 +142,7 @@ class RevocationReceiver:
             await self.node.verifier.confirm_identity(identity)
         if (chunk_id := request.match_info.get("chunk_id")) is None:
             return create_response(self._get_status())
-        if (chunk := self.store.chunks.get(chunk_id)) is None:
+        if (chunk := self.store.chunks.get(chunk_id) or self.store.foreign_chunks.get(chunk_id)) is None:
             raise NotFoundError("this node has no such chunk of revocations")
         return create_response(chunk.content)
 

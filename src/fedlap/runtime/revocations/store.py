@@ -53,6 +53,8 @@ class RevocationStore:
         self._authorities_pem = authorities_pem
         self._machines, self._on_addition = machines, on_addition
         self.chunks: dict[str, VerifiedChunk] = {}
+        self.foreign_chunks: dict[str, VerifiedChunk] = {}
+        """Those of another authority. They do not apply, and their files are kept."""
         self._chunk_counts: Counter[str] = Counter()
         """By lookup key."""
         self.has_list = False
@@ -106,8 +108,14 @@ class RevocationStore:
                     pending_paths += await asyncio.to_thread(self._list_files)
                     continue
                 for chunk in await asyncio.to_thread(self._read_file, path):
-                    self.add_chunk(chunk)
-                    self._saved_paths.add(path)
+                    if self._authorities_pem is None or chunk.is_signed_by(self._authorities_pem):
+                        self.add_chunk(chunk)
+                        self._saved_paths.add(path)
+                    else:
+                        logger.warning(
+                            "revocations in %s are ignored, because this cluster did not sign them", path
+                        )
+                        self.foreign_chunks[chunk.chunk_id] = chunk
             except OSError as error:
                 logger.log(log_level, "%s is kept, and applies once it is readable: %s", path, error)
                 failed_paths.append(path)
@@ -148,17 +156,12 @@ class RevocationStore:
         return sorted(paths)
 
     def _read_file(self, path: Path) -> list[VerifiedChunk]:
-        """The file is a copy, so a corrupt one is ignored, like that of another cluster."""
+        """The file is a copy, so a corrupt one is ignored."""
         try:
-            chunks = list(map(verify_chunk, decode_message(path.read_bytes(), _ChunkFile).lists))
+            return list(map(verify_chunk, decode_message(path.read_bytes(), _ChunkFile).lists))
         except (FileNotFoundError, InvalidInputError, IntegrityError) as error:
             logger.warning("%s is ignored: %s", path, error)
             return []
-        pem = self._authorities_pem
-        own_chunks = [chunk for chunk in chunks if pem is None or chunk.is_signed_by(pem)]
-        if len(own_chunks) < len(chunks):
-            logger.warning("revocations in %s are ignored, because this cluster did not sign them", path)
-        return own_chunks
 
     def _write_files(self, chunks: list[VerifiedChunk]) -> None:
         """A file is deleted only after those that replace it are durable."""
