@@ -7,6 +7,7 @@ import os
 import pytest
 
 from fedlap.protocol.errors import UnavailableError
+from fedlap.replication import blobs
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.network import HttpNetwork
 from tests.replication.test_service import find_leader, run_services
@@ -31,6 +32,31 @@ async def test_damaged_blob_is_replaced_before_its_use(leader, method, damage):
     DAMAGES[damage](service.blobs.get_path(digest))
     assert await getattr(ReplicaBlobs(service), method)(digest) == (DATA if method == "read_blob" else None)
     assert service.blobs.get_path(digest).read_bytes() == DATA
+
+
+@pytest.mark.xfail(strict=True, reason="prepare_download returns while the blob is still damaged")
+async def test_download_is_unavailable_until_a_slow_repair_has_ended(leader, monkeypatch):
+    service, leadership = leader
+    await leadership.write(b"state", [digest := service.blobs.write_blob(DATA)])
+    download_blob, is_link_free = HttpNetwork.download_blob, asyncio.Event()
+
+    async def download_slowly(network, peer_id, digest):
+        await is_link_free.wait()
+        await download_blob(network, peer_id, digest)
+
+    monkeypatch.setattr(service._network, "download_blob", download_slowly.__get__(service._network))
+    monkeypatch.setattr(blobs, "_DOWNLOAD_WAIT_SECONDS", 0.01)
+    flip_bit(service.blobs.get_path(digest), 5)
+    await service._replica.verify_blob(digest)
+    reader = ReplicaBlobs(service)
+    with pytest.raises(UnavailableError, match="is repairing") as error:
+        await reader.prepare_download(digest)
+    assert error.value.code == "repair_pending"
+
+    is_link_free.set()
+    monkeypatch.setattr(blobs, "_DOWNLOAD_WAIT_SECONDS", 60.0)
+    await reader.prepare_download(digest)
+    assert service.blobs.read_blob(digest) == DATA
 
 
 async def test_leader_resigns_after_a_read_error_that_no_repair_removes(leader, monkeypatch):
