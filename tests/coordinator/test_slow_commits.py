@@ -14,7 +14,6 @@ from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
 
-@pytest.mark.xfail(strict=True, reason="pins end after a fixed time")
 @pytest.mark.parametrize("method", ["prefetch_round_blobs", "update_state"])
 async def test_transition_outlasts_the_pins_of_its_blobs(tmp_path, monkeypatch, method):
     original_method, deleted_digests = getattr(StateStore, method), []

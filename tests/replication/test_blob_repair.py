@@ -6,10 +6,11 @@ import os
 
 import pytest
 
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import RepairPendingError, UnavailableError
 from fedlap.replication import blobs
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.network import HttpNetwork
+from fedlap.runtime.leader_finder import LeaderFinder
 from tests.replication.test_service import find_leader, run_services
 from tests.support.cluster import wait_until
 from tests.support.disk_faults import flip_bit, make_unreadable
@@ -34,7 +35,6 @@ async def test_damaged_blob_is_replaced_before_its_use(leader, method, damage):
     assert service.blobs.get_path(digest).read_bytes() == DATA
 
 
-@pytest.mark.xfail(strict=True, reason="prepare_download returns while the blob is still damaged")
 async def test_download_is_unavailable_until_a_slow_repair_has_ended(leader, monkeypatch):
     service, leadership = leader
     await leadership.write(b"state", [digest := service.blobs.write_blob(DATA)])
@@ -57,6 +57,18 @@ async def test_download_is_unavailable_until_a_slow_repair_has_ended(leader, mon
     monkeypatch.setattr(blobs, "_DOWNLOAD_WAIT_SECONDS", 60.0)
     await reader.prepare_download(digest)
     assert service.blobs.read_blob(digest) == DATA
+
+
+async def test_caller_retries_a_pending_repair_beyond_its_retry_seconds():
+    urls = []
+
+    async def download_blob(url):
+        urls.append(url)
+        if len(urls) < 4:
+            raise RepairPendingError("the leader is repairing a blob")
+
+    await LeaderFinder(["leader", "follower"], "leader").run_on_leader(download_blob, retry_seconds=0.0)
+    assert urls == 4 * ["leader"]
 
 
 async def test_leader_resigns_after_a_read_error_that_no_repair_removes(leader, monkeypatch):

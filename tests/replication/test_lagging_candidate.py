@@ -23,10 +23,15 @@ def stall_downloads(machine):
 
 
 def set_campaign_delay(machine, delay_seconds):
-    machine.participant._wait_for_turn = lambda: asyncio.sleep(delay_seconds)
+    """Like the real delay, it does not apply to a named successor."""
+
+    async def wait_for_turn():
+        if machine.participant.replica.successor_id != machine.membership.own_id:
+            await asyncio.sleep(delay_seconds)
+
+    machine.participant._wait_for_turn = wait_for_turn
 
 
-@pytest.mark.xfail(strict=True, reason="a takeover downloads without a timeout")
 @pytest.mark.parametrize("delay_seconds", [0.2, 3.0], ids=["loses_election", "wins_election"])
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_current_majority_commits_beside_a_lagging_candidate(replica_count, delay_seconds):

@@ -30,6 +30,7 @@ from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, ClientRe
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import RoundSummary
+from fedlap.replication.storage.pin_scope import hold_pins
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_until_first_exit
 
@@ -306,6 +307,10 @@ class JobRunner:
 
     async def _commit_round(self, open_round: RoundMachine) -> bool:
         """Return False if this attempt failed."""
+        with hold_pins():
+            return await self._seal_and_commit(open_round)
+
+    async def _seal_and_commit(self, open_round: RoundMachine) -> bool:
         scheduler, step_times = self.scheduler, dict[str, float]()
         failpoints.current_round.set(open_round.number)
         failpoints.step_times.set(step_times)

@@ -9,6 +9,7 @@ from fedlap.key_holder.charge_runs import select_runs_to_merge
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.protocol.errors import FedlapError
 from fedlap.replication.leadership import Leadership
+from fedlap.replication.storage.pin_scope import hold_pins
 
 KEY_LIFETIME_SECONDS = 30 * 86_400.0
 """A key is deleted after this much of the key holders' uptime without a renewal."""
@@ -26,16 +27,17 @@ async def compact_continuously(store: KeyHolderStore, lock: asyncio.Lock, leader
         await asyncio.sleep(COMPACTION_INTERVAL_SECONDS)
         if not (runs := select_runs_to_merge(ledger.runs)):
             continue
-        try:
-            merged_run = await ledger.write_merged_run(runs)
-            await leadership.prefetch_blobs([merged_run.digest])
-        except FedlapError as error:
-            logger.warning("the compaction of the cost ledger failed and is retried: %s", error)
-            await asyncio.sleep(_COMPACTION_RETRY_SECONDS)
-            continue
-        async with lock:
-            root = await ledger.write_replacement(runs, merged_run)
-            await store.write_state(replace(store.state, cost_ledger=root))
+        with hold_pins():
+            try:
+                merged_run = await ledger.write_merged_run(runs)
+                await leadership.prefetch_blobs([merged_run.digest])
+            except FedlapError as error:
+                logger.warning("the compaction of the cost ledger failed and is retried: %s", error)
+                await asyncio.sleep(_COMPACTION_RETRY_SECONDS)
+                continue
+            async with lock:
+                root = await ledger.write_replacement(runs, merged_run)
+                await store.write_state(replace(store.state, cost_ledger=root))
 
 
 async def expire_continuously(store: KeyHolderStore, lock: asyncio.Lock) -> None:

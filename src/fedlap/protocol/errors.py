@@ -72,6 +72,12 @@ class UnavailableError(FedlapError):
         self.leader_url = leader_url
 
 
+class RepairPendingError(UnavailableError):
+    """The leader is fetching an intact copy of a blob. A repair that stalls ends with another error."""
+
+    code = "repair_pending"
+
+
 class TokenRefusedError(UnavailableError):
     """One replica gives no status because it refuses the token. Its clock or its keys may be the cause."""
 

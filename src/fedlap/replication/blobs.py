@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable
 from typing import BinaryIO
 
-from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
+from fedlap.protocol.errors import IntegrityError, NotFoundError, RepairPendingError, UnavailableError
 from fedlap.replication.service import ReplicationService
 from fedlap.storage.blobs import BlobWriter
 
@@ -46,7 +46,10 @@ class ReplicaBlobs:
                 await self._replication.repair_blob(digest)
 
     async def prepare_download(self, digest: str) -> None:
-        """Like `ensure_blob` for a blob that the record names, but return before the reader gives up."""
+        """Like `ensure_blob` for a blob that the record names, but end before the reader gives up.
+
+        Raise RepairPendingError if the repair continues. The reader verifies a copy that is still hashed.
+        """
         if digest not in self._verifications and self._replication.is_blob_live(digest):
             task = self._verifications[digest] = asyncio.create_task(self.ensure_blob(digest))
             task.add_done_callback(lambda _: self._verifications.pop(digest).cancelled() or task.exception())
@@ -54,6 +57,8 @@ class ReplicaBlobs:
             await asyncio.wait([verification], timeout=_DOWNLOAD_WAIT_SECONDS)
             if verification.done():
                 verification.result()
+            elif not self.store.has_blob(digest):
+                raise RepairPendingError(f"the leader is repairing its copy of blob {digest} from a peer")
 
     async def write_blob(self, data: bytes | memoryview, pin_seconds: float = COMMIT_PIN_SECONDS) -> str:
         return self.pin_blob(await self._run_write(lambda: self.store.write_blob(data)), pin_seconds)

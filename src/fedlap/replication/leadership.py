@@ -50,6 +50,8 @@ MAX_FAILED_PROBE_HEARTBEATS = 10
 """Intervals for which only the leader's disk may refuse writes. An idle leader writes nothing but probes."""
 MAX_SKEWED_HEARTBEATS = 15
 """Intervals for which the leader's clock may be far from a majority's. All clocks may be stepping."""
+MAX_CATCH_UP_HEARTBEATS = 10
+"""Intervals for which a takeover may download blobs while a working peer has a later record."""
 _STOP_NOTICE_SECONDS = 2.0
 _MAX_ANNOUNCED_BLOBS = 256
 
@@ -416,7 +418,7 @@ class Leadership:
 
     async def _watch_progress(self) -> None:
         """Resign if this node cannot commit although the followers could form a majority without it."""
-        unreachable_count = skewed_count = failed_count = 0
+        unreachable_count = skewed_count = failed_count = catch_up_count = 0
         while True:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             stall_limit_seconds = max(MIN_DISK_STALL_SECONDS, DISK_STALL_TIMEOUTS * self.timeout_seconds)
@@ -437,6 +439,11 @@ class Leadership:
             failed_count = failed_count + 1 if error else 0
             if failed_count > MAX_FAILED_PROBE_HEARTBEATS:
                 await self.resign(Resignation("disk_failed", f"its disk failed: {error}"))
+            successor_id = self._find_current_peer(working_replies)
+            catch_up_count = catch_up_count + 1 if successor_id else 0
+            if catch_up_count > MAX_CATCH_UP_HEARTBEATS:
+                logger.info("%s has the record that this takeover still downloads", successor_id)
+                await self.resign(successor_id=successor_id)
             if len(working_replies) <= self._required_peer_count:
                 continue
             is_unreachable = (
@@ -455,6 +462,19 @@ class Leadership:
                 )
             elif skewed_count > MAX_SKEWED_HEARTBEATS:
                 await self.resign(Resignation("clock_skewed", "its clock was far from those of a majority"))
+
+    def _find_current_peer(self, replies: Replies) -> str | None:
+        """Return a peer that could take over without the downloads for which this takeover waits."""
+        if self.is_active or not self._replica.fetcher.is_downloading:
+            return None
+        positions = {
+            peer_id: reply.position
+            for peer_id, reply in replies.items()
+            if reply.position > self._replica.record.position
+            and not reply.has_disk_error
+            and peer_id not in {*reply.exclusion.node_ids, *self._presence.stopped_ids}
+        }
+        return max(positions, key=positions.__getitem__, default=None)
 
     def _have_followers_faster_disks(self, stall_seconds: float) -> bool:
         faster_count = sum(

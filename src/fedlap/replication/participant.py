@@ -318,6 +318,10 @@ class Participant:
             return False
         promises = (reply.promised_epoch for reply in list_voters(replies))
         epoch = self._membership.choose_epoch(max(UNUSED_PROMISE, self.replica.promised_epoch, *promises))
+        is_behind = any(reply.position > self.replica.record.position for reply in list_voters(replies))
+        if is_behind and self.replica.fetcher.is_downloading:
+            # Its takeover would wait for the download, and that of a current replica would not.
+            await asyncio.sleep(CAMPAIGN_DELAY_SECONDS)
         if self.replica.leader_epoch is None:
             await self._wait_for_turn()
         if self.replica.leader_epoch is not None:

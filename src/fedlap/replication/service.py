@@ -129,7 +129,10 @@ class ReplicationService:
         return digest in self._replica.live_blobs
 
     def pin_blob(self, digest: str, seconds: float) -> None:
-        """Protect `digest` from garbage collection for `seconds`, or until a record first references it."""
+        """Protect `digest` from garbage collection for `seconds`, and within `hold_pins`.
+
+        The pin ends when a record first references the blob.
+        """
         self._garbage.pin_blob(digest, seconds)
 
     def shorten_pin(self, digest: str, seconds: float) -> None:

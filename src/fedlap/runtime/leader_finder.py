@@ -1,14 +1,17 @@
 """Requests to whichever node of a replicated group leads."""
 
 import itertools
+import logging
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
-from fedlap.protocol.errors import FedlapError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import FedlapError, RepairPendingError, UnauthenticatedError, UnavailableError
 from fedlap.runtime.retry import Backoff
 
 ResultT = TypeVar("ResultT")
+
+logger = logging.getLogger(__name__)
 
 
 class LeaderFinder:
@@ -28,6 +31,8 @@ class LeaderFinder:
     ) -> ResultT:
         """Retry `operation(url)`. `retry_seconds` start at the first failure after `get_progress` changed.
 
+        A RepairPendingError counts as progress.
+
         One node's UnauthenticatedError may be due to its clock or its outdated keys. It is raised only if
         that node is the leader, or once all nodes were asked and a majority refuses.
         """
@@ -39,6 +44,10 @@ class LeaderFinder:
             url = self._leader_url
             try:
                 return await operation(url)
+            except RepairPendingError as error:
+                logger.warning("waiting, because %s", error)
+                progress = -1
+                await backoff.sleep()
             except (UnavailableError, UnauthenticatedError) as error:
                 is_first_refusal = isinstance(error, UnauthenticatedError) and url not in errors
                 errors[url] = error

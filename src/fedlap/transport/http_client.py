@@ -38,6 +38,7 @@ _ERROR_TYPES = (
     errors.NotFoundError,
     errors.ConflictError,
     errors.FencedError,
+    errors.RepairPendingError,
 )
 _idle_contexts: dict[ssl.SSLContext, ssl.SSLContext] = {}
 """The twin of each result of create_client_context that offers IDLE_CHECK_IN_ALPN."""

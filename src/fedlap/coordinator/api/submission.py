@@ -38,6 +38,7 @@ from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, list_blob_sizes
+from fedlap.replication.storage.pin_scope import hold_pins
 
 
 @dataclass(frozen=True)
@@ -143,7 +144,8 @@ class Submission:
     async def submit_job(self, staging: BlobStaging, actor: Actor, retention: Retention) -> None:
         retention.pending_submissions.append(self._message)
         try:
-            await self._create_job(staging, actor, retention)
+            with hold_pins():
+                await self._create_job(staging, actor, retention)
         finally:
             retention.pending_submissions.remove(self._message)
 

@@ -34,6 +34,10 @@ class BlobFetcher:
         self.denied_blobs: set[str] = set()
         """Blobs that a majority of the replicas reported absent, while the download from another failed."""
 
+    @property
+    def is_downloading(self) -> bool:
+        return bool(self._downloads)
+
     async def fetch_blobs(self, digests: Collection[str], source_id: str) -> set[str]:
         """Download `digests`, from `source_id` if possible. Return those that every peer reports absent.
 

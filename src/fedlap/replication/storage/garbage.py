@@ -9,6 +9,7 @@ from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import GraphChange
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.replication.storage.owned_blobs import OwnedBlobStore
+from fedlap.replication.storage.pin_scope import PinScope, current_scope
 from fedlap.storage.blobs import CORRUPTION_ERRNOS, Fingerprint
 
 INTERVAL_SECONDS = 2.0
@@ -25,6 +26,7 @@ class GarbageCollector:
         self._disk = disk
         self._blobs = blobs
         self._pin_expiry_times: dict[str, float] = {}
+        self._pin_scopes: dict[str, set[PinScope]] = {}
         self._released_times: dict[str, float] = {}
         """Monotonic time at which a record stopped referencing a blob. Such a blob needs no grace."""
         self._added_blobs: list[str] = []
@@ -36,6 +38,8 @@ class GarbageCollector:
     def pin_blob(self, digest: str, seconds: float) -> None:
         expiry_time = time.monotonic() + seconds
         self._pin_expiry_times[digest] = max(expiry_time, self._pin_expiry_times.get(digest, 0.0))
+        if (scope := current_scope.get()) is not None:
+            self._pin_scopes.setdefault(digest, set()).add(scope)
 
     def shorten_pin(self, digest: str, seconds: float) -> None:
         if digest in self._pin_expiry_times:
@@ -53,6 +57,11 @@ class GarbageCollector:
         now = time.monotonic()
         self._pin_expiry_times = {
             digest: expiry_time for digest, expiry_time in self._pin_expiry_times.items() if expiry_time > now
+        }
+        self._pin_scopes = {
+            digest: scopes
+            for digest, scopes in self._pin_scopes.items()
+            if any(scope.is_open for scope in scopes)
         }
         added_blobs, self._added_blobs = self._added_blobs, []
         candidates = {*self._blobs.write_times.copy(), *self._released_times}
@@ -74,6 +83,7 @@ class GarbageCollector:
         self._added_blobs += change.added
         for digest in change.added:
             self._pin_expiry_times.pop(digest, None)
+            self._pin_scopes.pop(digest, None)
             self._released_times.pop(digest, None)
             self._blobs.write_times.pop(digest, None)
 
@@ -104,6 +114,7 @@ class GarbageCollector:
         return (
             digest not in self._replica.live_blobs
             and digest not in self._pin_expiry_times
+            and digest not in self._pin_scopes
             and self._blobs.write_times.get(digest, -math.inf) < deadline
         )
 
