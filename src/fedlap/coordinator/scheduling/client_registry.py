@@ -26,6 +26,8 @@ class InvitedClient:
     """When it last had fewer bytes to download than before, was ready and unassigned, or delivered."""
     invited_at: float
     token_id: str = ""
+    worked_at: float = -math.inf
+    """When it last reported downloaded bytes, a loaded model or a step. An absence does not reset it."""
     failure_count: int = 0
     """Its recent invitations that ended without an update. Clients with fewer have priority."""
     load_seconds: float | None = None
@@ -53,9 +55,13 @@ class InvitedClient:
             # Its earlier reports did not include the versions that it missed.
             self.progress_at, self.min_missing_bytes = reported_at, math.inf
         if missing_bytes is not None and missing_bytes < self.min_missing_bytes:
+            if self.min_missing_bytes < math.inf:
+                self.worked_at = reported_at
             self.progress_at, self.min_missing_bytes = reported_at, missing_bytes
         if report.pending_bytes == 0 and self.load_seconds is None:
-            self.load_seconds = reported_at - self.invited_at
+            self.worked_at, self.load_seconds = reported_at, max(reported_at - self.invited_at, 0.0)
+        if report.pace not in (None, self.report.pace):
+            self.worked_at = reported_at
         self.report, self.reported_at = report, reported_at
         self.present_until = reported_at + report_timeout_seconds
         self.pace = report.pace or self.pace

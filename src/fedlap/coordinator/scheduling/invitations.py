@@ -130,6 +130,11 @@ class Invitations:
         return compute_stall_timeout(self.period_seconds) if self.period_seconds else UNMEASURED_SECONDS
 
     @property
+    def max_load_seconds(self) -> float:
+        """The time after which a load is overdue although no client is ready."""
+        return _UNPROVEN_LOAD_FACTOR * self._load_seconds
+
+    @property
     def report_interval_seconds(self) -> float:
         seconds = max(_REPORT_INTERVAL_SHARE * self.round_seconds, self.cohort_size / _MAX_REPORTS_PER_SECOND)
         return min(max(seconds, _MIN_REPORT_INTERVAL_SECONDS), MAX_WAIT_SECONDS)
@@ -394,7 +399,7 @@ class Invitations:
 
         Only a few are excluded per load time, because all may be slow, and more would share their bandwidth.
         """
-        load_seconds = self._load_seconds * (1 if self.readiness.ready else _UNPROVEN_LOAD_FACTOR)
+        load_seconds = self._load_seconds if self.readiness.ready else self.max_load_seconds
         ages = [age for client in loading if (age := now - client.invited_at) > load_seconds]
         excluded_count = math.ceil(math.sqrt(self.cohort_size) / 2 * median(ages or [0.0]) / load_seconds)
         return sorted(loading, key=lambda client: client.invited_at)[min(excluded_count, len(ages)) :]
@@ -422,7 +427,7 @@ class Invitations:
             sum(count for key, count in counts.items() if key <= failure_count)
             for counts in (self._supply_counts, self._capacities)
         )
-        if get_task_end(report.check_in, now) < (self.min_task_end or now):
+        if get_task_end(report.check_in, now - report.age_seconds) < (self.min_task_end or now):
             return client_count < self.cohort_size
         is_early = now < self.invite_before - _INVITATION_PERIODS * self.round_seconds
         if is_early and not (is_short or report.is_invited):
