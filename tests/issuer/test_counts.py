@@ -11,12 +11,13 @@ import pytest
 from fedlap.issuer.attestation import AttestedDevice
 from fedlap.issuer.config import IssuerSettings
 from fedlap.issuer.registry import DeviceRegistry
-from fedlap.operations.cluster.provisioning import create_access_profile
+from fedlap.operations import open_operator_client
+from fedlap.operations.cluster.provisioning import ProfileIssuer, create_access_profile
 from fedlap.operations.enrolment import issuers
 from fedlap.protocol.errors import UnavailableError
 from tests.issuer.fleet import Fleet
 from tests.revocations.test_list import SERVERS, run_nodes
-from tests.support.cluster import provision_cluster
+from tests.support.cluster import provision_cluster, wait_until
 
 CAP = 20
 
@@ -80,3 +81,19 @@ async def test_device_with_a_profile_counts_once(tmp_path, monkeypatch):
                 await fleet.enrol_device(name, profiles[name].privacy.credential)
             await fleet.enrol_device("f")
             await fleet.wait_for_enrolled_count(6)
+
+
+@pytest.mark.xfail(strict=True, reason="a running issuer does not learn of new profiles")
+async def test_profile_that_is_issued_after_the_deployment_counts_once(fleet):
+    async with fleet.run_issuer(), open_operator_client(fleet.directory / "operator.toml") as operator:
+        await fleet.enrol_device("a")
+        await fleet.wait_for_enrolled_count(1)
+        profile_issuer = ProfileIssuer(fleet.directory)
+        for name in "ab":
+            profile_issuer.create_profile("device", name)
+        profile_issuer.store_enrolments("ab")
+
+        async def get_new_count():
+            return (count := (await operator.get_policy()).enrolled_count) > 1 and count
+
+        assert await wait_until(get_new_count) == 2

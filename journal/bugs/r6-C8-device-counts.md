@@ -1,0 +1,20 @@
+# C8: the issuer exceeded its hourly cap, and a device with a profile counted twice
+
+**Found by** a model tester of enrolment and access, with `access/hourly_cap_is_exceeded` and `access/fleet_size_counts_migrated_devices_twice`.
+
+**Cause.** The cap was a leaky bucket with a whole hour's capacity, so a burst and the refill added up. The key holders added their registry's count to the issuer's.
+
+**Fix.** New devices are counted per minute of uptime, until an hour after that minute's end. The stored debt of 0.5.0 counts as one such minute.
+
+The issuer's directory gets `profiles.bin`, with the hash and the expiry of each client of the registry. The issuer reports how many of its devices are in it, and the key holders take the union,
+for the default `fleet_size` and for `new_count`. Leaving those devices out of the issuer's count would have been simpler, but the key holders round expiries down, and would have counted them nowhere for up to a month.
+
+**Still open.** The issuer learns of later profiles, or later expiries, only when its directory is rewritten and deployed. Neither side has the other's ids at run time, and rewriting the file
+at each `token issue` would cost time in proportion to the fleet without reaching the issuer's host.
+
+**Tests.** `tests/issuer/test_counts.py`, whose last test shows what is open. A first version of the test of the union lost the disk before a revocation was reported, and so kept an older count.
+
+**Original scripts.** Both pass.
+
+**Cost.** `IssuerCounts` has two more optional fields. With a million profiles, the file has 16 MB, hashing them takes 1.3 s in each command that rewrites it, and the issuer starts 4.9 s later.
+After a lost disk with more devices than the hourly cap, no new one enrols for an hour.
