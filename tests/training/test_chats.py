@@ -541,3 +541,35 @@ def test_a_sentence_in_any_field_of_any_object_is_used_or_named(record, name, da
     is_used = sentence in repr((chat.messages, chat.template_arguments))
     is_refused = chat.unsupported_input and len(chat.messages) - 1 not in chat.reply_indexes
     assert is_used or is_refused or chat.ignored_fields == ("title",)
+
+
+@pytest.mark.xfail(strict=True, reason="F6")
+@pytest.mark.parametrize("flag", ["train", "label", "Loss"])
+@pytest.mark.parametrize("container", ["part", "call", "function"])
+def test_reply_with_a_false_target_flag_on_one_of_its_parts_is_skipped(flag, container):
+    objects = {"part": {"type": "text", "text": "Excluded"}, "function": {"name": "note"}}
+    objects["call"] = {"function": objects["function"]}
+    objects[container][flag] = False
+    reply = {"role": "assistant", "content": ["Included", objects["part"]], "tool_calls": [objects["call"]]}
+
+    chat = parse_chat(json.dumps({"messages": [*EXCHANGE, EXCHANGE[0], reply]}).encode(), 1)
+
+    assert chat.reply_indexes == [1] and f"`{flag}`" in chat.unsupported_input
+
+
+def test_false_target_flag_on_a_part_of_a_question_keeps_the_reply():
+    question = {"role": "user", "content": [{"type": "text", "text": "Hi", "train": False}]}
+
+    assert parse_chat(json.dumps({"messages": [question, EXCHANGE[1]]}).encode(), 1).reply_indexes == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="F6")
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be", "utf-32-le"])
+@pytest.mark.parametrize(("character_count", "separator"), [(5, "\n"), (90, ""), (9001, "\n")])
+def test_zero_filled_start_of_a_file_costs_no_chat(tmp_path, encoding, character_count, separator):
+    text = "\0" * character_count + separator + "\n".join(LINES) + "\n"
+    (path := tmp_path / "chats.jsonl").write_bytes(text.encode(encoding))
+
+    chat_file = ChatFile(path)
+
+    assert [chat_file.read_chat(row).messages for row in chat_file.index] == CONVERSATIONS
