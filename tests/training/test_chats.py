@@ -543,7 +543,6 @@ def test_a_sentence_in_any_field_of_any_object_is_used_or_named(record, name, da
     assert is_used or is_refused or chat.ignored_fields == ("title",)
 
 
-@pytest.mark.xfail(strict=True, reason="F6")
 @pytest.mark.parametrize("flag", ["train", "label", "Loss"])
 @pytest.mark.parametrize("container", ["part", "call", "function"])
 def test_reply_with_a_false_target_flag_on_one_of_its_parts_is_skipped(flag, container):
@@ -563,7 +562,6 @@ def test_false_target_flag_on_a_part_of_a_question_keeps_the_reply():
     assert parse_chat(json.dumps({"messages": [question, EXCHANGE[1]]}).encode(), 1).reply_indexes == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="F6")
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be", "utf-32-le"])
 @pytest.mark.parametrize(("character_count", "separator"), [(5, "\n"), (90, ""), (9001, "\n")])
 def test_zero_filled_start_of_a_file_costs_no_chat(tmp_path, encoding, character_count, separator):

@@ -14,6 +14,7 @@ from fedlap.protocol.periods import UNDATED_DAY
 from fedlap.training.chats.dates import parse_creation_day
 from fedlap.training.chats.record_fields import (
     DECODER,
+    TARGET_FLAGS,
     Fields,
     iterate_leaves,
     quote_name,
@@ -30,7 +31,6 @@ _ROLES = {role: role for role in (*SYSTEM_ROLES, "user", "assistant", "tool")} |
     **dict.fromkeys(("function", "function_response", "ipython", "observation"), "tool"),
 }
 _RESERVED_ARGUMENTS = ("tools", "documents", "continue_final_message", "return_assistant_tokens_mask")
-_TARGET_FLAGS = ("label", "train", "training", "trainable", "loss", "loss_mask", "kto_tag")
 _FLAG_VALUES = dict.fromkeys(("0", "0.0", "false"), False) | dict.fromkeys(("1", "1.0", "true"), True)
 # Their values are no sentences, but they change what a reply means or which part of it is a target.
 _UNSUPPORTED_FIELDS = (
@@ -65,7 +65,7 @@ def _read_target_flags(fields: Fields) -> bool:
     fields.reserve_names(*_UNSUPPORTED_FIELDS)
     if (weight := fields.take_value(float | bool, "weight")) not in (None, 0, 1):
         raise ValueError("`weight` must be 0 or 1")
-    flags = {name: _FLAG_VALUES.get(str(fields.unread.get(name)).lower()) for name in _TARGET_FLAGS}
+    flags = {name: _FLAG_VALUES.get(str(fields.unread.get(name)).lower()) for name in TARGET_FLAGS}
     for name in (name for name, flag in flags.items() if flag is not None):
         del fields.unread[name]
     return weight != 0 and False not in flags.values()
@@ -115,6 +115,8 @@ def _read_content(fields: Fields, role: str) -> tuple[list[str], list[str], str 
         if isinstance(values, str):
             texts.append(values)
             continue
+        if role != "assistant":  # Such a part is never a target.
+            values = {name: value for name, value in values.items() if value is not False}
         part = fields.open_child(values)
         part_type = part.take_value(str, "type") or "text"
         if role == "assistant" and (part_type in _REASONING_TYPES or part.take_value(bool, "thought")):

@@ -19,7 +19,7 @@ _PREFIX_BYTES = 4096
 # The json module counts the preceding lines for every error, so the cost of errors is quadratic.
 _MAX_SYNTAX_ERRORS = 1000
 _RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
-_LATER_ELEMENT = re.compile(r'[,}\]][ \t]*(?=\{\s*("|\Z))')
+_LATER_ELEMENT = re.compile(r'[,}\]\x00][ \t]*(?=\{\s*("|\Z))')
 _LINE_WITH_OBJECT = re.compile(r"^(\[\s*)?(?=\{)", re.MULTILINE)
 _RECORD_END = re.compile(r"[ \t,\ufeff]*([{\[\]\n]|\Z)")
 _LAST_TOKEN = re.compile(rb"(?<![-+.\w])[-+.\w]{1,32}\Z")
@@ -154,9 +154,19 @@ class _RecordSplitter:
             start = self._skip_separators(stop)
 
 
+def _detect_encoding(content: bytes) -> str:
+    """The first bytes decide, unless they are zero-filled. Then the end of the first key does."""
+    if bytes(4) not in content[:7]:
+        return json.detect_encoding(content)
+    for encoding in ("utf-32-le", "utf-32-be", "utf-16-le", "utf-16-be"):
+        if (offset := content.find('":'.encode(encoding))) >= 0 and offset % len('"'.encode(encoding)) == 0:
+            return encoding
+    return "utf-8"
+
+
 def _convert_to_lines(path: Path, content: bytes) -> ConvertedLines:
     """Convert any sequence of JSON records in one of JSON's encodings."""
-    if not (encoding := json.detect_encoding(content)).startswith("utf-8"):
+    if not (encoding := _detect_encoding(content)).startswith("utf-8"):
         try:
             text = codecs.getincrementaldecoder(encoding)("surrogatepass").decode(content)
             content = text.encode(errors="surrogatepass")
@@ -179,7 +189,7 @@ def open_lines(path: Path) -> BinaryIO:
     """Open `path` as seekable UTF-8 JSON Lines. A pipe or another format is converted in memory."""
     file = path.open("rb")
     if file.seekable():
-        encoding = json.detect_encoding(file.read(_PREFIX_BYTES))
+        encoding = _detect_encoding(file.read(_PREFIX_BYTES))
         file.seek(0)
         is_json_lines = encoding.startswith("utf-8") and _is_json_lines(file)
         file.seek(0)

@@ -27,6 +27,7 @@ _LABEL_NAMES = ("category", "dataset", "finish_reason", "license", "model", "spl
 _DIALOGUE_LABEL_NAMES = ("date", "lang", "language", "source", "time", "title", "tool_choice", "topic")
 _MEASURE_NAME = re.compile(r"(?:^|[\W_])(?:score|rating|reward|tokens|length)s?(?:$|[\W_])")
 _REPLY_NAMES = ("answer", "completion", "output", "response", "chosen")
+TARGET_FLAGS = ("label", "train", "training", "trainable", "loss", "loss_mask", "kto_tag")
 DIALOGUE_NAMES = ("messages", "conversations", "conversation")
 # What a formatted copy of a chat adds: the Alpaca preamble, tags and the names of speakers.
 _PREAMBLE = re.compile(r"^Below is an instruction that describes a task[^#]{0,200}completes the request\.")
@@ -151,7 +152,7 @@ class Fields:
             if not leaves or _is_metadata(key, value, self._is_dialogue):
                 continue
             if value is False:
-                yield name, False
+                yield name, key in TARGET_FLAGS  # An unread one would leave its text a target.
             elif self._is_strict:
                 yield name, True
             elif not all(self._is_copy(key, leaf) for leaf in leaves):
