@@ -105,11 +105,18 @@ def test_a_hybrid_model_without_an_attention_layer_generates_replies(tmp_path, c
 
 
 @pytest.mark.parametrize("lost_text", [" ", "\n", "é"])
-def test_a_tokenizer_class_that_loses_text_of_its_file_is_refused(original, monkeypatch, lost_text):
-    tokenizer = create_tokenizer()
+def test_a_tokenizer_class_cannot_lose_text_of_its_file(original, monkeypatch, lost_text):
+    tokenizer, text = create_tokenizer(), "At nine.\nCafé"
     tokenizer.backend_tokenizer.normalizer = tokenizers.normalizers.Replace(lost_text, "")
     monkeypatch.setattr("transformers.AutoTokenizer.from_pretrained", lambda *_, **options: tokenizer)
-    with pytest.raises(InvalidInputError, match="tokenizer_class"):
+    assert load_tokenizer(original).encode(text) == create_tokenizer().encode(text) != tokenizer.encode(text)
+
+
+def test_a_tokenizer_that_loses_spaces_is_refused(original):
+    tokenizer = create_tokenizer()
+    tokenizer.backend_tokenizer.normalizer = tokenizers.normalizers.Replace(" ", "")
+    tokenizer.save_pretrained(original)
+    with pytest.raises(InvalidInputError, match="keeps spaces"):
         load_tokenizer(original)
 
 

@@ -36,7 +36,6 @@ def assert_tokens_of_definition(asset_directory, *evaluated_directories):
     assert [token_ids for [(token_ids, _)] in windows] == [definition.encode(text).ids] * len(encoders)
 
 
-@pytest.mark.xfail(strict=True, reason="F4")
 @pytest.mark.parametrize("tokenizer_class", ["GPT2Tokenizer", "Qwen2Tokenizer"])
 def test_tokenizer_class_does_not_replace_the_steps_of_tokenizer_json(tmp_path, tokenizer_class):
     source = create_checkpoint(tmp_path / "source")
@@ -54,9 +53,7 @@ def test_tokenizer_class_does_not_replace_the_steps_of_tokenizer_json(tmp_path, 
     assert_tokens_of_definition(ImportedJob(source, tmp_path).asset_directory, source)
 
 
-@pytest.mark.parametrize(
-    "family", ["llama", pytest.param("qwen2", marks=pytest.mark.xfail(strict=True, reason="F4")), "qwen3"]
-)
+@pytest.mark.parametrize("family", ["llama", "qwen2", "qwen3"])
 def test_template_of_each_gguf_architecture_compiles_to_the_tokens_of_its_file(tmp_path, family):
     path = write_gguf(create_checkpoint(tmp_path / "source", family), tmp_path / "model.gguf")
     job = ImportedJob(path, tmp_path)
@@ -81,7 +78,6 @@ def test_stop_token_ends_a_reply_although_a_legacy_file_marks_it_as_normalised(t
     assert (token_ids[0], token_ids[-1], token_ids.count(257)) == (256, 257, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="F6")
 @pytest.mark.parametrize("encoding_count", [1, 2])
 def test_special_token_in_tool_arguments_stays_text_in_any_json_spelling(encoding_count):
     calls = "{% for call in message.tool_calls %}{{ call.function | tojson }}{% endfor %}<|im_end|>"
@@ -100,7 +96,6 @@ def test_special_token_in_tool_arguments_stays_text_in_any_json_spelling(encodin
     assert token_ids.count(256) == 2 and windows == encode_call(arguments)
 
 
-@pytest.mark.xfail(strict=True, reason="One search for all special tokens holds the interpreter lock")
 def test_escaping_a_long_text_is_not_one_call_that_holds_the_interpreter_lock():
     """Another thread can run between two calls. Shares of this thread's CPU time do not depend on load."""
     tokenizer = create_tokenizer()

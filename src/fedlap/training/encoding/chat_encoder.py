@@ -10,6 +10,7 @@ from typing import Any
 
 from fedlap.training.chats.files import SkippedReplies
 from fedlap.training.chats.formats import SYSTEM_ROLES, Chat, Message
+from fedlap.training.encoding.dialects import decode_tool_calls
 from fedlap.training.encoding.examples import Example, split_into_windows
 from fedlap.training.encoding.replies import RenderedReply, ReplyTemplate, UnsupportedReplyError
 from fedlap.training.encoding.special_tokens import SpecialTokenEscaper
@@ -80,6 +81,7 @@ class ChatEncoder:
     ) -> tuple[list[int], list[int]]:
         """Encode the last of `messages`. Raise UnsupportedReplyError if the model cannot use it."""
         try:
+            messages = list(map(decode_tool_calls, messages))
             reply = self.template.render_reply(*self._escaper.escape_texts([messages, arguments]))
             prompt_ids, completion_ids = self.encode_reply(reply)
             max_token_id = max(prompt_ids + completion_ids)

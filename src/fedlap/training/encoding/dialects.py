@@ -1,5 +1,6 @@
 """Equivalent representations of a conversation. Each chat template accepts only some of them."""
 
+import contextlib
 import hashlib
 import itertools
 import json
@@ -14,12 +15,21 @@ _CALL_ID_LENGTH = 9
 
 
 def decode_arguments(call: dict[str, Any]) -> Any:
-    """Return the arguments of a tool call as an object, or unchanged if they are not JSON."""
+    """Return the arguments of a tool call as an object, or as a text that is not JSON. It is idempotent."""
     arguments = call["function"]["arguments"]
-    try:
-        return json.loads(arguments) if isinstance(arguments, str) else arguments
-    except (ValueError, RecursionError):
-        return arguments
+    with contextlib.suppress(ValueError, RecursionError):
+        while isinstance(arguments, str):
+            arguments = json.loads(arguments)
+    return arguments
+
+
+def decode_tool_calls(message: Message) -> Message:
+    """Return `message` with the texts that a template prints, in place of their JSON spelling."""
+    calls = [
+        call | {"function": call["function"] | {"arguments": decode_arguments(call)}}
+        for call in message.get("tool_calls", ())
+    ]
+    return message | {"tool_calls": calls} if calls else message
 
 
 @dataclass(frozen=True)

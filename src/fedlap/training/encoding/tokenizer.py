@@ -18,7 +18,6 @@ from fedlap.protocol.errors import InvalidInputError, describe_error
 
 _PROBE_TEXT = "The ferry leaves at nine"
 _COMPARISON_TEXT = "  The ferry's 1,234 seats:\n\n\tÉtÉ, 日本語 🙂 </s> <|user|>"
-_ROUND_TRIP_TEXT = "The ferry leaves at 9:30.\nCafé 日本語"
 _SETTINGS_FILE_NAMES = (TOKENIZER_CONFIG_FILE_NAME, "special_tokens_map.json")
 # Settings become arguments of the tokenizer's class. These are the ones whose text no class opens as a path.
 _TEXT_SETTING_NAME = re.compile(
@@ -37,39 +36,42 @@ def _remove_path_settings(settings: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def _loses_text(tokenizer: Any, definition_path: Path) -> bool:
-    """Return whether it drops spaces, or anything that its file keeps. A file may normalise on purpose."""
+def _loses_spaces(tokenizer: Any) -> bool:
+    """A tokenizer may normalise other text on purpose."""
+    texts = (_PROBE_TEXT, _PROBE_TEXT.replace(" ", ""))
+    token_ids, joined_ids = (tokenizer.encode(text, add_special_tokens=False) for text in texts)
+    return bool(token_ids == joined_ids)
 
-    def encode_text(text: str) -> Any:
-        return tokenizer.encode(text, add_special_tokens=False)
 
-    decoded_text = tokenizer.decode(encode_text(_ROUND_TRIP_TEXT), clean_up_tokenization_spaces=False)
-    if decoded_text.strip() == _ROUND_TRIP_TEXT:
-        return False
-    if encode_text(_PROBE_TEXT) == encode_text(_PROBE_TEXT.replace(" ", "")):
-        return True
-    if not definition_path.is_file():
-        return False
-    definition = transformers.PreTrainedTokenizerFast(tokenizer_file=str(definition_path))
-    token_ids = definition.encode(_ROUND_TRIP_TEXT, add_special_tokens=False)
-    return str(definition.decode(token_ids)).strip() == _ROUND_TRIP_TEXT
+def _load_definition(path: Path, class_tokenizer: Any) -> Any:
+    """Return a tokenizer that runs the steps of the tokenizer.json at `path`, as BoundedTokenizer does.
+
+    The class that Transformers chooses for a model keeps only that file's vocabulary, and has its own
+    normaliser and pre-tokenizer. It supplies the template and the special tokens, which have defaults in it.
+    """
+    return transformers.PreTrainedTokenizerFast(
+        tokenizer_file=str(path),
+        chat_template=class_tokenizer.chat_template,
+        added_tokens_decoder=class_tokenizer.added_tokens_decoder,
+        **class_tokenizer.special_tokens_map,
+    )
 
 
 def _create_tokenizer(directory: Path) -> Any:
     try:
         tokenizer = transformers.AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
+        if (path := directory / "tokenizer.json").is_file():
+            tokenizer = _load_definition(path, tokenizer)
         token_ids = tokenizer.encode(_PROBE_TEXT, add_special_tokens=False)
     except Exception as error:  # The tokenizers library raises plain Exception.
         raise InvalidInputError(f"cannot load the tokenizer files: {describe_error(error)}") from error
     # Without its files, Transformers builds a tokenizer that has only special tokens.
     if set(token_ids) <= set(tokenizer.all_special_ids):
         raise InvalidInputError("the tokenizer has no vocabulary; add its files, such as tokenizer.json")
-    if _loses_text(tokenizer, directory / "tokenizer.json"):
-        token_ids = tokenizer.encode(_ROUND_TRIP_TEXT, add_special_tokens=False)
+    if str(tokenizer.decode(token_ids)).strip() != _PROBE_TEXT and _loses_spaces(tokenizer):
         raise InvalidInputError(
-            f"the tokenizer, as {type(tokenizer).__name__} of Transformers {transformers.__version__}, turns "
-            f"{_ROUND_TRIP_TEXT!r} into {tokenizer.decode(token_ids)!r}; upgrade Transformers, or set "
-            f'tokenizer_class in {TOKENIZER_CONFIG_FILE_NAME} to "PreTrainedTokenizerFast"'
+            f"the tokenizer turns {_PROBE_TEXT!r} into {tokenizer.decode(token_ids)!r}; "
+            "supply a tokenizer.json that keeps spaces"
         )
     return tokenizer
 
