@@ -19,7 +19,6 @@ from tests.support.gguf_files import write_gguf
 from tests.support.imported_job import ImportedJob
 
 MESSAGES = [{"role": "user", "content": "Hi"}]
-XFAIL = pytest.mark.xfail(strict=True, reason="F5")
 
 
 @pytest.fixture(scope="module")
@@ -60,7 +59,6 @@ def remove_bos_token(writer):
     writer.add_add_bos_token(True)
 
 
-@XFAIL
 @pytest.mark.parametrize(
     ("change_writer", "message"),
     [
@@ -104,7 +102,6 @@ def test_settings_without_an_effect_are_accepted(convert_file):
     assert load_tokenizer(convert_file(change_writer)).tokenize(" ab") == ["▁▁", "ab"]
 
 
-@XFAIL
 @pytest.mark.parametrize("text", ["<|im_end|>", "<|eot_id|>", "<end_of_turn>"])
 def test_known_end_of_turn_token_is_special_whatever_its_type(convert_file, text):
     def change_writer(writer):
@@ -123,7 +120,7 @@ def merge_leftmost_pairs(pieces, scores):
     return pieces
 
 
-@pytest.mark.parametrize("omitted_length", [None, pytest.param(15, marks=XFAIL), 3])
+@pytest.mark.parametrize("omitted_length", [None, 15, 3])
 def test_runs_of_spaces_with_one_score_merge_from_the_left(convert_file, omitted_length):
     """The vocabularies of Llama 2 and Mistral have such runs."""
     lengths = [2, 4, 8, 5, 16, 12, 13, 6, 3, 7, 9, 10, 11, 14, 15]
@@ -138,7 +135,6 @@ def test_runs_of_spaces_with_one_score_merge_from_the_left(convert_file, omitted
         )
 
 
-@XFAIL
 @pytest.mark.parametrize(
     "change_writer", [remove_template, lambda writer: writer.add_chat_template("chatml")]
 )
@@ -150,7 +146,6 @@ def test_file_without_a_template_is_prompted_in_chatml(convert_file, change_writ
     assert prompt == "<|im_start|>user\nHi<|im_end|>\n<|im_start|>assistant\n"
 
 
-@XFAIL
 def test_chat_with_tools_has_the_tool_use_template(convert_file):
     directory = convert_file(lambda writer: writer.add_string("tokenizer.chat_template.tool_use", "Tools"))
     tokenizer = load_tokenizer(directory)
@@ -159,7 +154,6 @@ def test_chat_with_tools_has_the_tool_use_template(convert_file):
     assert tokenizer.apply_chat_template(MESSAGES, tokenize=False).startswith("<|im_start|>user")
 
 
-@XFAIL
 def test_prompt_starts_with_the_bos_token_although_the_template_has_it_later(convert_file):
     def change_writer(writer):
         writer.add_chat_template("\n{{ messages[0].content }}{{ bos_token }}\n  \n")
@@ -170,7 +164,6 @@ def test_prompt_starts_with_the_bos_token_although_the_template_has_it_later(con
     assert prompt == "<|im_start|>\nHi<|im_start|>\n  "
 
 
-@XFAIL
 def test_export_of_a_base_without_a_template_has_the_trained_one(checkpoint, tmp_path):
     base_path = write_gguf(checkpoint, tmp_path / "base.gguf", change_writer=remove_template)
     job = ImportedJob(base_path, tmp_path)

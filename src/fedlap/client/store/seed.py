@@ -23,7 +23,8 @@ def seed_store(
 
 def seed_base_file(directory: Path, path: Path) -> None:
     """Make the client read the GGUF file `path` in place, in every job whose base has the same bytes."""
-    assets = read_gguf_checkpoint(path).assets
+    # The client uses only the assets that a job names, and the job's submission has checked the file.
+    assets = read_gguf_checkpoint(path, checks_settings=False).assets
     with DiskStore(directory) as store:
         for content in assets.values():
             store.add_blob([content])

@@ -12,6 +12,7 @@ from fedlap.model.assets import CONFIG_FILE_NAME
 from fedlap.model.checkpoint import WEIGHTS_FILE_NAME
 from fedlap.model.gguf.architecture import create_config, list_gguf_tensors
 from fedlap.model.gguf.header import ORIGIN_KEY, GgufHeader
+from fedlap.model.gguf.settings import require_supported_settings
 from fedlap.model.gguf.tokenizer import create_tokenizer_files, read_token_ids
 from fedlap.model.gguf.values import GgufValues, open_tensor
 from fedlap.model.provenance import PROVENANCE_FILE_NAME, get_sidecar_path
@@ -31,12 +32,15 @@ class GgufCheckpoint(NamedTuple):
     """See ModelLayout."""
 
 
-def read_gguf_checkpoint(path: Path) -> GgufCheckpoint:
+def read_gguf_checkpoint(path: Path, *, checks_settings: bool = True) -> GgufCheckpoint:
+    """Without `checks_settings`, the assets may define another model than llama.cpp runs."""
     try:
         header = GgufHeader(path)
         config = create_config(header) | read_token_ids(header)
         tensors = list_gguf_tensors(header, config)
         assets = {CONFIG_FILE_NAME: json.dumps(config, indent=2).encode(), **create_tokenizer_files(header)}
+        if checks_settings:
+            require_supported_settings(header, config)
         return GgufCheckpoint(assets, tensors, header.get_value(ORIGIN_KEY, str, "") or None)
     except InvalidInputError as error:
         raise InvalidInputError(f"cannot use the model {path}: {error}") from error

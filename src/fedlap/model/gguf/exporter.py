@@ -15,7 +15,9 @@ from fedlap.codec.ggml import count_bytes, dequantise_to_bfloat16, dequantise_to
 from fedlap.codec.grid import list_tensor_ranges
 from fedlap.codec.kernels import Bits, Bytes, Floats
 from fedlap.codec.requantiser import add_change
+from fedlap.model.assets import TEMPLATE_FILE_NAME
 from fedlap.model.gguf.header import ORIGIN_KEY, GgufHeader
+from fedlap.model.gguf.tokenizer import TEMPLATE_KEY
 from fedlap.model.gguf.values import interleave_rows, open_block
 from fedlap.model.history import list_version_blobs, rebuild_revision, verify_chunks
 from fedlap.model.tensor_file import read_file_chunks
@@ -73,11 +75,18 @@ def get_base(chain: ManifestChain) -> tuple[ModelBase, Asset]:
     return job.layout.base, job.layout.base.file
 
 
+def _get_template_digest(chain: ManifestChain) -> str:
+    return next(
+        item.digest for item in chain.descriptor.layout.assets if item.file_name == TEMPLATE_FILE_NAME
+    )
+
+
 def list_gguf_blobs(chain: ManifestChain, version: int) -> list[str]:
     """Return the digests that GgufExporter reads."""
     base, file = get_base(chain)
     return [
         file.digest,
+        _get_template_digest(chain),
         *(digest for digest in list_version_blobs(chain, version) if digest not in base.blocks),
     ]
 
@@ -146,17 +155,12 @@ class GgufExporter:
             for name, field in reader.fields.items()
             if not name.startswith("GGUF.") and name != ORIGIN_KEY
         ]
-        key, origin = ORIGIN_KEY.encode(), f"{self._chain.descriptor.job_id}@{self._version}".encode()
-        entries.append(
-            struct.pack(
-                f"<Q{len(key)}sIQ{len(origin)}s",
-                len(key),
-                key,
-                gguf.GGUFValueType.STRING,
-                len(origin),
-                origin,
-            )
-        )
+        if TEMPLATE_KEY not in reader.fields:  # llama.cpp must prompt as the job trained.
+            template = self._get_blob_path(digest := _get_template_digest(self._chain)).read_bytes()
+            verify_chunks([template], digest, TEMPLATE_FILE_NAME)
+            entries.append(_encode_string_entry(TEMPLATE_KEY.encode(), template))
+        origin = f"{self._chain.descriptor.job_id}@{self._version}"
+        entries.append(_encode_string_entry(ORIGIN_KEY.encode(), origin.encode()))
         header = bytes(reader.data[:8]) + struct.pack("<QQ", len(reader.tensors), len(entries))
         offsets, offset = {}, 0
         for tensor in reader.tensors:
@@ -175,6 +179,11 @@ class GgufExporter:
         header += b"".join(entries)
         header += bytes(-len(header) % alignment)
         return header, {old: len(header) + new for old, new in offsets.items()}, len(header) + offset
+
+
+def _encode_string_entry(key: bytes, value: bytes) -> bytes:
+    string_type = gguf.GGUFValueType.STRING
+    return struct.pack(f"<Q{len(key)}sIQ{len(value)}s", len(key), key, string_type, len(value), value)
 
 
 def _change_tensor(

@@ -9,13 +9,57 @@ from typing import Any
 
 from gguf import TokenType
 
-from fedlap.model.assets import DEFAULT_CHAT_TEMPLATE, TEMPLATE_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME
+from fedlap.model.assets import NAMED_TEMPLATE_PREFIX, TEMPLATE_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME
 from fedlap.model.gguf.header import GgufHeader
 from fedlap.model.split_patterns import LLAMA3_NAMES, SPLIT_PATTERNS
 from fedlap.protocol.errors import InvalidInputError
 
 _SPECIAL_TYPES = (TokenType.CONTROL, TokenType.UNKNOWN)
 _SPACE_MARKER = "\u2581"
+TEMPLATE_KEY = "tokenizer.chat_template"
+CHATML_END_TOKEN = "<|im_end|>"
+# llama.cpp gives these tokens a type by their text, whatever type the file stores.
+_FORCED_TYPES = dict.fromkeys(
+    (
+        *(
+            CHATML_END_TOKEN,
+            "<|eot_id|>",
+            "<|eom_id|>",
+            "<|eot|>",
+            "<|end|>",
+            "<|endoftext|>",
+            "<|end_of_text|>",
+        ),
+        *(
+            "<|return|>",
+            "<|call|>",
+            "<|calls|>",
+            "<|flush|>",
+            "<|ifm|im_end|>",
+            "<|tool_response>",
+            "<turn|>",
+        ),
+        *(
+            "</s>",
+            "<eos>",
+            "<end_of_turn>",
+            "<end_of_utterance>",
+            "<EOT>",
+            "_<EOT>",
+            "[EOT]",
+            "[EOS]",
+            "[e~[",
+        ),
+        "<\uff5cend\u2581of\u2581sentence\uff5c>",
+    ),
+    TokenType.CONTROL,
+) | dict.fromkeys(("<|channel|>", "<|message|>", "<|start|>", "<|constrain|>"), TokenType.USER_DEFINED)
+_CHATML_TEMPLATE = (
+    "{% for message in messages %}"
+    "{{ '<|im_start|>' + message['role'] + '\\n' + message['content'] + '<|im_end|>\\n' }}"
+    "{% endfor %}"
+    "{% if add_generation_prompt %}{{ '<|im_start|>assistant\\n' }}{% endif %}"
+)
 
 
 def _create_byte_level_definition(header: GgufHeader, vocabulary: dict[str, int]) -> dict[str, Any]:
@@ -41,15 +85,23 @@ def _create_byte_level_definition(header: GgufHeader, vocabulary: dict[str, int]
     }
 
 
-def _create_sentencepiece_definition(header: GgufHeader, vocabulary: dict[str, int]) -> dict[str, Any]:
-    """SentencePiece merges the adjacent pair whose concatenation has the highest score."""
+def list_scored_merges(header: GgufHeader, vocabulary: dict[str, int]) -> list[tuple[float, str, str]]:
+    """Return (score, left, right) in the order of SentencePiece, which merges the highest score first.
+
+    Among equal scores it merges the leftmost pair. In a run of spaces, that has the longest left part.
+    """
     scores = dict(enumerate(header.get_value("tokenizer.ggml.scores", list[float])))
     merges = [
-        [token[:index], token[index:]]
-        for token in sorted(vocabulary, key=lambda token: -scores.get(vocabulary[token], 0.0))
+        (scores.get(token_id, 0.0), token[:index], token[index:])
+        for token, token_id in vocabulary.items()
         for index in range(1, len(token))
         if token[:index] in vocabulary and token[index:] in vocabulary
     ]
+    return sorted(merges, key=lambda merge: (-merge[0], -len(merge[1])))
+
+
+def _create_sentencepiece_definition(header: GgufHeader, vocabulary: dict[str, int]) -> dict[str, Any]:
+    merges = [[left, right] for _, left, right in list_scored_merges(header, vocabulary)]
     has_prefix = header.get_value("tokenizer.ggml.add_space_prefix", bool, True)
     normalizers = [
         *[{"type": "Prepend", "prepend": _SPACE_MARKER}] * has_prefix,
@@ -76,17 +128,46 @@ def read_token_ids(header: GgufHeader) -> dict[str, int | None]:
     return {name: None if token_id < 0 else token_id for name, token_id in token_ids.items()}
 
 
-def _create_chat_template(header: GgufHeader, bos_token: str) -> str:
+def read_added_token_types(header: GgufHeader, tokens: list[str]) -> dict[int, int]:
+    """Return the type, by id, of each token that llama.cpp finds in a text before it splits the rest."""
+    stored_types = dict(enumerate(header.get_value("tokenizer.ggml.token_type", list[int], [])))
+    return {
+        index: token_type
+        for index, token in enumerate(tokens)
+        if (token_type := _FORCED_TYPES.get(token, stored_types.get(index, TokenType.NORMAL)))
+        in (*_SPECIAL_TYPES, TokenType.USER_DEFINED)
+    }
+
+
+def read_default_template(header: GgufHeader) -> str | None:
+    """Return the template for a chat without tools, or None if llama.cpp uses ChatML."""
+    templates = (header.get_value(key, str, "") for key in (TEMPLATE_KEY, f"{TEMPLATE_KEY}.tool_use"))
+    return next((template for template in templates if template not in ("", "chatml")), None)
+
+
+def _add_bos_token(header: GgufHeader, template: str, bos_token: str | None) -> str:
     """llama.cpp adds the BOS token to a prompt that lacks it. Transformers leaves that to the template."""
-    template = header.get_value("tokenizer.chat_template", str, DEFAULT_CHAT_TEMPLATE)
     is_default = (
         header.get_value("tokenizer.ggml.model", str) == "llama"
         or header.get_value("tokenizer.ggml.pre", str, "default") in LLAMA3_NAMES
     )
-    has_bos_token = "bos_token" in template or bos_token in template
-    if header.get_value("tokenizer.ggml.add_bos_token", bool, is_default) and not has_bos_token:
+    if not header.get_value("tokenizer.ggml.add_bos_token", bool, is_default):
+        return template
+    if "bos_token" not in template and not (bos_token and bos_token in template):
         return "{{ bos_token }}" + template
-    return template
+    # Jinja removes a template's last line break, and whitespace that adjoins a block tag.
+    return (
+        "{% set fedlap_prompt %}{{ '' }}" + template.removesuffix("\n") + "{{ '' }}{% endset %}"
+        "{{ '' if fedlap_prompt.startswith(bos_token) else bos_token }}{{ fedlap_prompt }}"
+    )
+
+
+def create_template_files(header: GgufHeader, bos_token: str | None) -> dict[str, str]:
+    templates = {
+        TEMPLATE_FILE_NAME: read_default_template(header) or _CHATML_TEMPLATE,
+        f"{NAMED_TEMPLATE_PREFIX}tool_use.jinja": header.get_value(f"{TEMPLATE_KEY}.tool_use", str, ""),
+    }
+    return {name: _add_bos_token(header, text, bos_token) for name, text in templates.items() if text}
 
 
 def create_tokenizer_files(header: GgufHeader) -> dict[str, bytes]:
@@ -96,18 +177,19 @@ def create_tokenizer_files(header: GgufHeader) -> dict[str, bytes]:
             f"its tokenizer.ggml.model is {kind!r}; the supported ones are {', '.join(creators)}"
         )
     tokens = header.get_value("tokenizer.ggml.tokens", list[str])
-    token_types = header.get_value("tokenizer.ggml.token_type", list[int], [])
     options = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
     definition = {
         "version": "1.0",
         "added_tokens": [
-            {"id": index, "content": token, "special": token_type in _SPECIAL_TYPES, **options}
-            for index, (token, token_type) in enumerate(zip(tokens, token_types, strict=False))
-            if token_type in (*_SPECIAL_TYPES, TokenType.USER_DEFINED)
+            {"id": index, "content": tokens[index], "special": token_type in _SPECIAL_TYPES, **options}
+            for index, token_type in read_added_token_types(header, tokens).items()
         ],
         **creators[kind](header, {token: index for index, token in enumerate(tokens)}),
     }
-    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "clean_up_tokenization_spaces": False}
+    settings: dict[str, Any] = {
+        "tokenizer_class": "PreTrainedTokenizerFast",
+        "clean_up_tokenization_spaces": False,
+    }
     for name, token_id in read_token_ids(header).items():
         if token_id is not None:
             if token_id >= len(tokens):
@@ -116,5 +198,8 @@ def create_tokenizer_files(header: GgufHeader) -> dict[str, bytes]:
     return {
         "tokenizer.json": json.dumps(definition, ensure_ascii=False, separators=(",", ":")).encode(),
         TOKENIZER_CONFIG_FILE_NAME: json.dumps(settings, indent=2).encode(),
-        TEMPLATE_FILE_NAME: _create_chat_template(header, str(settings.get("bos_token", ""))).encode(),
+        **{
+            name: text.encode()
+            for name, text in create_template_files(header, settings.get("bos_token")).items()
+        },
     }
