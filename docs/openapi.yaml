@@ -1348,6 +1348,11 @@ components:
           - {type: string}
           - {type: 'null'}
           default: null
+        warning:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
         comparison:
           anyOf:
           - {$ref: '#/components/schemas/ComparisonResult'}
@@ -1567,6 +1572,7 @@ components:
         stages:
           type: array
           items: {$ref: '#/components/schemas/FunnelStage'}
+        note: {type: string, default: ''}
       required: [job_id, latest_version, by, values, attribute_names, stages]
     FunnelStage:
       type: object

@@ -99,9 +99,11 @@ def test_the_noise_covers_exactly_the_largest_norm_of_the_words(cohort_size):
 def test_the_interval_of_a_gain_holds_the_mean_of_the_population_19_times_in_20(job, client_count):
     generator, ratios = np.random.default_rng(0), []
     for seed in range(200):
-        clients = [
-            ClientStatistics(loss_difference=item) for item in generator.normal(-0.2, 0.2, client_count)
-        ]
+        differences = generator.normal(-0.2, 0.2, client_count)
+        if job.guarantee:  # The interval allows for the largest variance that this mean can have.
+            clip = job.masking.gain_clip
+            differences = np.where(generator.random(client_count) < (1 + 0.2 / clip) / 2, -clip, clip)
+        clients = [ClientStatistics(loss_difference=item) for item in differences]
         gain = pool_round(job, clients, seed=seed).estimate_gain()
         ratios += [abs(gain.value - 0.2) / gain.error] if gain else []
     assert len(ratios) > 190 and 0.7 < np.quantile(ratios, 0.95) < 1.15

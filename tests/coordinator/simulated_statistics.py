@@ -51,9 +51,9 @@ def plan_job(cohort, kind="training"):
     return add_masking(replace(job, comparison=comparison), policy, BLANK_KEY, count)
 
 
-def encode_clients(job, round_number, differences, **fields):
+def encode_clients(job, round_number, differences, rounding_count=8, **fields):
     """Return one row of words per difference. With a guarantee, several rows sample its random rounding."""
-    uniforms = (np.arange(8) + 0.5) / 8 if job.guarantee else [0.5]
+    uniforms = (np.arange(rounding_count) + 0.5) / rounding_count if job.guarantee else [0.5]
     clients = [ClientStatistics(loss_difference=item, **fields) for item in differences]
     return np.array(
         [

@@ -105,7 +105,7 @@ def test_transfers_are_hidden_if_the_usual_period_is_the_training_time(periods, 
 def create_evaluated_job(members, epsilon="inf", **fields):
     settings = {"rounds": 40, "clients_per_round": len(members), "privacy_epsilon": epsilon}
     job = MaskedJob(block_count=10, divergence_factor=1.05, **settings).descriptor
-    history = create_history(job, lambda number: members, **fields)
+    history = create_history(job, lambda number: members, **{"step_share": 1.0} | fields)
     history = [
         replace(item, train_seconds=6.0, committed_unix_seconds=START_UNIX_SECONDS + 6 * item.round)
         for item in history

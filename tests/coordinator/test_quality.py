@@ -59,7 +59,7 @@ def test_who_reports_changes_neither_the_pause_nor_the_gain(job, list_levels):
     for slope in (0, -0.01):
         history = create_cohort_history(job, list_levels, slope=slope)
         quality = assess_quality(job, history)
-        assert (find_pause_round(job, history), quality.limitation) == (None, None)
+        assert find_pause_round(job, history) is None and "needs a rise of about" in quality.limitation
         assert (quality.gain.version, quality.gain.value) == (58, pytest.approx(-58 * slope, abs=1e-3))
     for rise_version, expected_round in ((1, 3), (20, 25), (58, 60)):
         history = create_cohort_history(job, list_levels, rise=0.6, rise_version=rise_version)
@@ -115,7 +115,8 @@ def test_a_resumption_accepts_a_rise_but_not_the_next_one(job):
         for number in range(16, 61)
     }
     assert min(number for number, quality in qualities.items() if quality.divergence) == 55
-    assert "since the resumption" in qualities[20].limitation and qualities[40].limitation is None
+    assert "since the resumption" in qualities[20].limitation
+    assert "needs a rise of about 0.41" in qualities[40].limitation
 
 
 def test_the_limitation_says_when_no_check_is_possible():
@@ -134,9 +135,10 @@ def test_the_limitation_says_when_no_check_is_possible():
 def test_a_job_whose_evaluations_end_keeps_its_last_gain_and_says_that_it_is_unchecked(job):
     members = [create_member(2, slope=slope) for slope in (-0.001, -0.099)]
     history = create_history(job, lambda number: members if number <= 30 else [members[0], None])
-    assert assess_quality(job, history[:30]).limitation is None
+    assert "too few clients" not in assess_quality(job, history[:30]).limitation
     quality = assess_quality(job, history)
-    assert (quality.gain.first_version, quality.gain.version) == (28, 28) and "too few" in quality.limitation
+    assert (quality.gain.first_version, quality.gain.version) == (28, 28)
+    assert "too few clients" in quality.limitation
 
 
 @pytest.mark.parametrize("seed", range(10))

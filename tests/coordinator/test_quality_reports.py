@@ -121,28 +121,3 @@ def test_a_gain_clip_that_is_ignored_or_disables_the_pause_is_refused(settings):
 def test_the_planned_gain_clip_exceeds_the_margin_of_the_pause():
     job = MaskedJob(clients_per_round=5, privacy_epsilon=8, divergence_factor=2.0)
     assert job.masking.gain_clip >= 2 * math.log(2.0)
-
-
-FAILING_TESTS = {
-    "test_a_gain_clip_that_is_ignored_or_disables_the_pause_is_refused[plain]",
-    "test_a_gain_clip_that_is_ignored_or_disables_the_pause_is_refused[small]",
-    "test_a_job_of_few_local_steps_pauses_in_its_first_half[100]",
-    "test_a_job_of_few_local_steps_pauses_in_its_first_half[inf]",
-    "test_a_job_that_diverges_in_its_last_round_is_no_success",
-    "test_a_private_job_whose_updates_hold_no_work_warns_early",
-    "test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart[12]",
-    "test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart[40]",
-    "test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart[60]",
-    "test_one_client_without_a_finite_loss_is_a_notice_of_the_cluster",
-    "test_one_missed_evaluation_keeps_the_verdict[masked]",
-    "test_one_missed_evaluation_keeps_the_verdict[plain]",
-    "test_the_planned_gain_clip_exceeds_the_margin_of_the_pause",
-    "test_updates_that_lose_their_work_later_cause_a_warning[masked]",
-    "test_updates_that_lose_their_work_later_cause_a_warning[plain]",
-}
-
-
-@pytest.fixture(autouse=True)
-def mark_failing_tests(request):
-    if request.node.name in FAILING_TESTS:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="a stated figure is wrong or missing"))

@@ -28,6 +28,7 @@ TRIAL_COUNT = 1000
 EXACT_COHORTS = [Cohort(3), Cohort(8), Cohort(28, math.inf, 10, 40), Cohort(36, math.inf, 10, 40)]
 EXACT_COHORTS += [Cohort(100, math.inf, 25), Cohort(2000, math.inf, 100)]
 NOISY_COHORTS = [Cohort(24, 100), Cohort(48, 100), Cohort(200, 8, 100), Cohort(2000, 8, 100)]
+NOISY_COHORTS += [Cohort(2000, 100, 100)]
 
 
 def list_quantiles(count):
@@ -56,7 +57,7 @@ POPULATIONS = {
 @pytest.mark.parametrize("cohort", EXACT_COHORTS + NOISY_COHORTS, ids=str)
 def test_a_95_percent_interval_holds_the_mean_of_the_population(cohort, population, kind):
     job, generator, differences = plan_job(cohort, kind), np.random.default_rng(0), POPULATIONS[population]
-    rows, clip, results = encode_clients(job, job.spec.rounds, differences), job.masking.gain_clip, []
+    rows, clip, results = encode_clients(job, job.spec.rounds, differences, 64), job.masking.gain_clip, []
     for seed in range(TRIAL_COUNT):
         counts = draw_clients(draw_set_sizes(job, cohort.client_count, generator), len(rows), generator)
         statistics = release_statistics(job, job.spec.rounds, rows, counts, seed)
@@ -69,7 +70,9 @@ def test_a_95_percent_interval_holds_the_mean_of_the_population(cohort, populati
     assert len(results) >= 0.9 * TRIAL_COUNT
     assert np.mean(abs(values - expected) <= errors) >= 0.93
     if population == "wide":
-        assert np.median(errors) <= 2 * np.quantile(abs(values - expected), 0.95)
+        # A private training job's interval allows for the largest spread within the clip.
+        max_ratio = 3 if job.guarantee and kind == "training" else 2
+        assert np.median(errors) <= max_ratio * np.quantile(abs(values - expected), 0.95)
 
 
 @pytest.mark.parametrize("set_sizes", [(24, 38, 38), (24, 24, 52), (25, 25, 50)])
@@ -158,53 +161,3 @@ def test_the_sets_of_the_diverged_clients_do_not_decide_the_pause(cohort, diverg
         summary = add_statistics(summary, release_statistics(job, 1, rows, counts, seed), [], 20)
         assert bool(assess_quality(job, [summary]).divergence) == is_paused
         assert cohort != Cohort(30) or summary.diverged_count == diverged_count
-
-
-FAILING_TESTS = {
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[100-inf-25-tiny-evaluation]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[100-inf-25-tiny-training]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[2000-inf-100-tiny-evaluation]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[2000-inf-100-tiny-training]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[24-100-2-wide-training]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[28-inf-10-40-tiny-evaluation]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[28-inf-10-40-tiny-training]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[28-inf-10-40-uneven-evaluation]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[28-inf-10-40-uneven-training]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[28-inf-10-40-wide-training]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[3-inf-2-tiny-evaluation]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[36-inf-10-40-tiny-evaluation]",
-    "test_a_95_percent_interval_holds_the_mean_of_the_population[8-inf-2-tiny-evaluation]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[100-inf-25-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[100-inf-25-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[200-8-100-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[200-8-100-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[2000-8-100-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[2000-8-100-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[2000-inf-100-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[2000-inf-100-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[24-100-2-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[24-100-2-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[28-inf-10-40-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[28-inf-10-40-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[3-inf-2-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[3-inf-2-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[36-inf-10-40-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[36-inf-10-40-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[48-100-2-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[48-100-2-0.3]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[8-inf-2-0.0]",
-    "test_a_lasting_rise_of_the_stated_threshold_pauses_the_job_and_no_rise_does_not[8-inf-2-0.3]",
-    "test_an_evaluation_states_the_mean_and_count_of_the_released_sets[set_sizes0]",
-    "test_an_evaluation_states_the_mean_and_count_of_the_released_sets[set_sizes1]",
-    "test_an_evaluation_states_the_mean_and_count_of_the_released_sets[set_sizes2]",
-    "test_one_released_set_pauses_the_job",
-    "test_the_sets_of_the_diverged_clients_do_not_decide_the_pause[30-inf-2-14-False]",
-    "test_the_sets_of_the_diverged_clients_do_not_decide_the_pause[30-inf-2-16-True]",
-    "test_the_sets_of_the_diverged_clients_do_not_decide_the_pause[30-inf-9-40-12-False]",
-}
-
-
-@pytest.fixture(autouse=True)
-def mark_failing_tests(request):
-    if request.node.name in FAILING_TESTS:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="a stated figure is wrong or missing"))

@@ -34,7 +34,8 @@ def test_schedule_starts_at_version_1_leaves_no_gap_and_ends_near_the_last_versi
     )
     assert (evaluations[0].candidate_version, evaluations[0].reference_version) == (1, 0)
     assert evaluations[-1].kind == "total" and evaluations[-1].candidate_version >= round_count - 4
-    assert len(evaluations) <= 2 + round_count * local_steps / 100
+    additional_count = 4 if 100 / local_steps > max(round_count / 4, 5) else 0
+    assert len(evaluations) <= 2 + round_count * local_steps / 100 + additional_count
     recent = [item for item in evaluations if item.kind == "recent"]
     assert all(new.reference_version <= old.candidate_version for old, new in itertools.pairwise(recent))
 

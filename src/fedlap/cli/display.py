@@ -163,7 +163,12 @@ def list_expiry_lines(status: JobStatus) -> list[str]:
 
 def format_jobs(jobs: Iterable[JobStatus]) -> str:
     rows = [
-        (job.job_id, job.phase, f"{job.latest_version}/{job.spec.rounds}", escape_text(job.spec.name))
+        (
+            job.job_id,
+            job.reason_code if job.reason_code == "finished_diverged" else job.phase,
+            f"{job.latest_version}/{job.spec.rounds}",
+            escape_text(job.spec.name),
+        )
         for job in jobs
     ]
     return format_table([("job", "phase", "version", "name"), *rows]) if rows else "No jobs."

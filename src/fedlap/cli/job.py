@@ -151,7 +151,7 @@ def watch_job(
     profile: ProfileOption = DEFAULT_PROFILE_PATH,
     as_json: JsonOption = False,
 ) -> None:
-    """Follow a job until it stops. Exits with status 1 if it was paused or cancelled, or exceeded a limit."""
+    """Follow a job until it stops. Exits with 1 if it was paused or cancelled, diverged or broke a limit."""
     from fedlap.cli.watch import follow_job
 
     monitor = None

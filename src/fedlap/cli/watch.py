@@ -74,4 +74,4 @@ async def follow_job(
                 break
     if not as_json:
         print(format_headline(status))
-    return status.phase == "finished" and not (evaluation and evaluation.violation)
+    return jobs.has_succeeded(status) and not (evaluation and evaluation.violation)

@@ -5,7 +5,12 @@ from collections.abc import Iterator, Mapping, Sequence
 import msgspec
 
 from fedlap.coordinator.problems.aggregators import explain_restore_wait, find_aggregator_problems
-from fedlap.coordinator.problems.job import find_client_problem, find_job_problem, is_caused_by_nodes
+from fedlap.coordinator.problems.job import (
+    find_client_problem,
+    find_job_problem,
+    find_quality_problem,
+    is_caused_by_nodes,
+)
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.problems.replicas import GRANT_FIX, find_clock_problems, find_replica_problems
 from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids
@@ -93,6 +98,8 @@ def diagnose_cluster(
             (problems if is_caused_by_nodes(job) else notices).append(problem)
         # A failed node also makes clients miss check-ins and deadlines.
         if not node_problems and (notice := find_client_problem(job)):
+            notices.append(notice)
+        if notice := find_quality_problem(job):
             notices.append(notice)
         is_masked = job.privacy != PLAIN_PRIVACY
         if job.phase == "running" and any(

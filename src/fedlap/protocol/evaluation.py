@@ -8,7 +8,10 @@ from fedlap.protocol.job import JobDescriptor
 EVALUATION_INTERVAL_STEPS = 100
 """An evaluation that takes as long as three steps costs 3% of a client's time."""
 # Under a guarantee, this many rounds report the job's last evaluation.
-_FINAL_REPORT_COUNT = 3
+FINAL_REPORT_COUNT = 3
+# Additional evaluations are this share of the job's rounds apart, and at least this many rounds.
+_ADDITIONAL_INTERVAL_SHARE = 0.25
+_MIN_ADDITIONAL_INTERVAL = 5
 
 EvaluationKind = Literal["total", "recent"]
 """The reference is version 0, or the version about one pass before the candidate."""
@@ -37,18 +40,24 @@ def find_latest_evaluation(job: JobDescriptor, round_number: int) -> Evaluation 
     """Return the evaluation of the last round up to `round_number` that has one.
 
     Version 1 is evaluated. The others alternate in kind, counted back from a "total" one at the job's end.
+    If that leaves a long gap after a "recent" one, more of that kind follow it. They have its clip, so a
+    client of 0.5.0, which repeats the earlier difference or sends none, still reports in the right unit.
     """
     if job.comparison is not None:
         return Evaluation(round_number, "total", 0, 0)
     interval, first_round = compute_evaluation_interval(job), job.open_round_count + 1
     if round_number < first_round:
         return None
-    last_round = max(job.spec.rounds - (_FINAL_REPORT_COUNT - 1 if job.guarantee else 0), first_round)
+    last_round = max(job.spec.rounds - (FINAL_REPORT_COUNT - 1 if job.guarantee else 0), first_round)
     index = max(math.ceil((last_round - round_number) / interval), 0)
     number = max(last_round - index * interval, first_round)
-    version = job.get_base_version(number)
     if number == last_round or (index % 2 == 0 and number > first_round):
-        return Evaluation(number, "total", version, 0)
+        return Evaluation(number, "total", job.get_base_version(number), 0)
+    additional_interval = max(
+        math.ceil(_ADDITIONAL_INTERVAL_SHARE * job.spec.rounds), _MIN_ADDITIONAL_INTERVAL
+    )
+    number = round_number - (round_number - number) % additional_interval
+    version = job.get_base_version(number)
     return Evaluation(number, "recent", version, max(version - compute_reference_distance(job), 0))
 
 

@@ -265,10 +265,27 @@ def _choose_server_rate(spec: JobSpec, layout: ModelLayout) -> float:
     return min(max(_ONE_PASS_SERVER_RATE / math.sqrt(pass_count), _MIN_SERVER_RATE), 1.0)
 
 
+def compute_min_gain_clip(spec: JobSpec) -> float:
+    """Return twice the self-pause's margin, or 0 if the job has no self-pause that a clip could allow."""
+    margin = math.log(spec.divergence_factor)
+    if spec.kind == "evaluation" or margin >= MAX_GAIN_CLIP:
+        return 0.0
+    return min(math.ceil(200 * margin) / 100, MAX_GAIN_CLIP)
+
+
 def validate_new_spec(spec: JobSpec) -> None:
     for name, limit in _SETTING_LIMITS.items():
         if (value := getattr(spec, name)) is not None and value > limit:
             raise InvalidInputError(f"{name} must be at most {limit:g}; got {reprlib.repr(value)}")
+    if spec.gain_clip is not None and not spec.secure_aggregation:
+        raise InvalidInputError(
+            f"gain_clip needs secure_aggregation = true; remove it: a plain job clips at {MAX_GAIN_CLIP:g}"
+        )
+    if spec.gain_clip is not None and spec.gain_clip < (min_clip := compute_min_gain_clip(spec)):
+        raise InvalidInputError(
+            f"gain_clip ({spec.gain_clip:g}) hides a rise of divergence_factor ({spec.divergence_factor:g}) "
+            f"from the self-pause: raise gain_clip to {min_clip:g}, or lower divergence_factor"
+        )
 
 
 def create_descriptor(

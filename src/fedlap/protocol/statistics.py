@@ -133,11 +133,14 @@ class JobQuality(Message, frozen=True, kw_only=True):
     divergence: str | None = None
     """The reason to pause."""
     limitation: str | None = None
-    """What the self-pause cannot check."""
+    """The lasting rise of the loss that the self-pause detects, or why it detects none."""
+    warning: str | None = None
+    """The recent updates hold no work, or some of them have a loss that is not finite."""
     comparison: ComparisonResult | None = None
     """Only in an evaluation job."""
 
     def list_clauses(self) -> list[str]:
         if self.comparison:
             return self.comparison.list_clauses()
-        return list(filter(None, (self.gain.format_clause() if self.gain else None, self.limitation)))
+        gain = self.gain.format_clause() if self.gain else None
+        return list(filter(None, (self.warning, gain, self.limitation)))

@@ -3,16 +3,20 @@
 import math
 from statistics import median
 
-from fedlap.aggregation.evaluation.estimates import MIN_CLIENT_COUNT, compute_interval_factor
+from fedlap.aggregation.evaluation.estimates import (
+    MIN_CLIENT_COUNT,
+    MIN_COUNT_ERRORS,
+    clamp_value,
+    compute_interval_factor,
+    compute_square_deviation,
+)
 from fedlap.aggregation.evaluation.statistics import COMPARISON_AMPLITUDES
 from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT
 from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import MaskingParameters
+from fedlap.protocol.privacy import MAX_EVALUATION_SET_COUNT, MaskingParameters
 from fedlap.protocol.statistics import ComparisonResult, RoundStatistics, StatisticsFields
 
-# A ratio needs a count of this many standard errors.
-_MIN_COUNT_ERRORS = 3.0
 # A forger makes the higher honest set the median, which is rarely two limits off, and adds one limit.
 _MAX_SHIFT_LIMITS = 3
 # A few clients can all agree by chance, so the share's variance counts two more of each sign (Agresti-Coull).
@@ -24,44 +28,53 @@ def estimate_comparison(
 ) -> ComparisonResult | None:
     """Return None if too few clients have a held-out loss, or the noise hides how many."""
     assert job.comparison is not None
-    sets, clip, has_noise = statistics.set_sums, statistics.difference_clip, statistics.noise_deviation > 0
+    clip, has_noise = statistics.difference_clip, statistics.noise_deviation > 0
+    # A set that the key holders withheld has a count of 0.
+    sets = [sums for sums in statistics.set_sums if has_noise or sums.evaluated_count >= 1]
     set_noise = StatisticsFields(
         *(item and statistics.noise_deviation / item for item in COMPARISON_AMPLITUDES)
     )
     noise = StatisticsFields(*(item * math.sqrt(len(sets)) for item in set_noise))
-
-    def compute_limit(deviation: float) -> float:
-        """Return the largest standard deviation of one set's sum, whose noise has `deviation`."""
-        return math.hypot(deviation, math.sqrt(update_count / len(sets)))
-
-    def add_sets(sums: tuple[float, ...], deviation: float) -> float:
-        """The mean stays within one set's deviation of the median, which one forger cannot move far."""
-        limit = compute_limit(deviation)
-        return len(sets) * min(max(sum(sums) / len(sets), median(sums) - limit), median(sums) + limit)
-
-    total = StatisticsFields(*map(add_sets, zip(*sets, strict=True), set_noise))
-    count = min(total.evaluated_count, update_count)
-    if count < max(_MIN_COUNT_ERRORS * noise.evaluated_count, MIN_CLIENT_COUNT):
+    if has_noise:  # Each client rounds these two fields at random, with a deviation of up to half a level.
+        rounding = 0.5 * math.sqrt(update_count) / (job.get_masking().max_level // 8)
+        noise = noise._replace(
+            difference=math.hypot(noise.difference, rounding / COMPARISON_AMPLITUDES.difference),
+            squared_difference=math.hypot(
+                noise.squared_difference, rounding / COMPARISON_AMPLITUDES.squared_difference
+            ),
+        )
+    counts = [max(sums.evaluated_count, -MIN_COUNT_ERRORS * set_noise.evaluated_count) for sums in sets]
+    count = min(sum(counts), update_count)
+    if count < max(MIN_COUNT_ERRORS * noise.evaluated_count, MIN_CLIENT_COUNT):
         return None
     factor = compute_interval_factor(math.inf if has_noise else count - 1)
 
-    def estimate_mean(
-        value_sum: float, square_sum: float, deviation: float, prior_count: int = 0
-    ) -> tuple[float, float]:
-        mean = _clamp_to_unit(value_sum / count)
-        centre = mean * count / (count + prior_count)
-        variance = max(min(square_sum / count, 1) - centre**2, 0) / (count - 1)
-        noise_variance = (deviation**2 + (mean * noise.evaluated_count) ** 2) / count**2
-        return mean, factor * math.sqrt(variance + noise_variance)
+    def compute_limit(name: str) -> float:
+        """Return the largest standard deviation of one set's mean of the field `name`."""
+        set_count = max(min(median(counts), update_count / len(sets)), 1)
+        return math.hypot(getattr(set_noise, name), math.sqrt(set_count)) / set_count
 
-    mean, error = estimate_mean(
-        total.difference, total.squared_difference + noise.squared_difference, noise.difference
-    )
-    sign, sign_error = estimate_mean(total.step_share, count, noise.step_share, _PRIOR_SIGN_COUNT)
-    if len(sets) == 1:
-        shift = min(_compute_forger_weight(job.get_masking(), mean) / count, 1 + abs(mean))
+    def compute_mean(name: str) -> float:
+        """The mean stays within one set's deviation of the median, which one forger cannot move far."""
+        values: list[float] = [getattr(sums, name) for sums in sets]
+        mean = sum(values) / count
+        if len(sets) == MAX_EVALUATION_SET_COUNT:
+            centre = median(value / max(size, 1) for value, size in zip(values, counts, strict=True))
+            mean = clamp_value(mean, centre, compute_limit(name))
+        return clamp_value(mean, 0, 1)
+
+    def compute_error(mean: float, square_deviation: float, deviation: float) -> float:
+        noise_variance = (deviation**2 + (mean * noise.evaluated_count) ** 2) / count**2
+        return factor * math.sqrt(square_deviation / (count - 1) + noise_variance)
+
+    mean, sign = compute_mean("difference"), compute_mean("step_share")
+    mean_square = compute_mean("squared_difference") + noise.squared_difference / count
+    error = compute_error(mean, compute_square_deviation(mean, mean_square, has_noise), noise.difference)
+    sign_error = compute_error(sign, 1 - (sign * count / (count + _PRIOR_SIGN_COUNT)) ** 2, noise.step_share)
+    if len(sets) == MAX_EVALUATION_SET_COUNT:
+        shift = _MAX_SHIFT_LIMITS * compute_limit("difference")
     else:
-        shift = _MAX_SHIFT_LIMITS * compute_limit(set_noise.difference) * len(sets) / count
+        shift = min(_compute_forger_weight(job.get_masking(), mean) / count, 1 + abs(mean))
     return ComparisonResult(
         baseline=job.comparison.baseline,
         candidate=job.comparison.candidate,
@@ -73,10 +86,6 @@ def estimate_comparison(
         clip=clip,
         max_forger_shift=clip * shift,
     )
-
-
-def _clamp_to_unit(value: float) -> float:
-    return min(max(value, -1.0), 1.0)
 
 
 def _compute_forger_weight(masking: MaskingParameters, mean: float) -> float:

@@ -1,6 +1,7 @@
 """Means and their errors from the summed statistics of one or more rounds.
 
-Each result is the median over the evaluation sets, which one forger moves no further than to an honest set's.
+A set that the key holders withheld has sums of 0, and is omitted. Of three sets, one forger moves the median
+no further than to an honest set's.
 """
 
 import math
@@ -8,28 +9,58 @@ from collections.abc import Sequence
 from statistics import median, median_low
 from typing import Literal
 
-from fedlap.aggregation.evaluation.statistics import NOISY_AMPLITUDES, get_train_loss_range
+from fedlap.aggregation.evaluation.statistics import NOISY_AMPLITUDES, ROUNDING_ERRORS, get_train_loss_range
 from fedlap.protocol.statistics import Estimate, Gain, RoundStatistics, StatisticsFields
 
 ShareName = Literal["step_share", "token_share", "target_share"]
 
-# The standard deviation of the median of three standard Gaussians.
-_MEDIAN_OF_THREE_DEVIATION = 0.67
+PAUSE_ERRORS = 4.5
+"""The self-pause needs an excess of this many standard errors."""
+# By their number, the standard deviation of the median of standard Gaussians.
+_MEDIAN_DEVIATIONS = {1: 1.0, 2: 0.71, 3: 0.67}
 # A mean needs a count of this many clients, and of this many standard errors.
 MIN_CLIENT_COUNT = 2
-_MIN_COUNT_ERRORS = 3.0
-# The noise would hide the clients' spread, so under a guarantee their differences are taken to have this one.
+MIN_COUNT_ERRORS = 3.0
+# The noise would hide the clients' spread, so under a guarantee the self-pause assumes this one.
 _ASSUMED_DEVIATION_NATS = 0.3
 _MAX_ASSUMED_RELATIVE_DEVIATION = 0.6
-# As a share of the clip. The words of the squared differences resolve no smaller spread.
-_MIN_RELATIVE_DEVIATION = 2**-7
-# A few clients can agree by chance, so a test adds one deviation of this size to their sum of squares.
+# A few clients can agree by chance, so the self-pause adds this deviation to their sum of squares.
 _PRIOR_DEVIATION_NATS = 0.125
+# A mean that exceeds the self-pause's limit by this many standard errors is measured above it.
+_POWER_ERRORS = 2.0
+# The most by which the diverged share may differ from the sets' median, and so about one forger's effect.
+_MAX_DIVERGED_SHIFT = 0.25
+# Without noise, this diverged share of the released clients is a majority however many are withheld.
+_MAX_REQUIRED_DIVERGED_SHARE = 0.9
+_NORMAL_QUANTILE = 1.96
 
 
 def compute_interval_factor(degrees_of_freedom: float) -> float:
     """Approximate the 97.5% quantile of Student's t distribution, to 2%."""
-    return 1.96 + 2.4 / degrees_of_freedom + 3 / degrees_of_freedom**2 + 5.35 / degrees_of_freedom**4
+    inverse = 1 / degrees_of_freedom
+    return _NORMAL_QUANTILE + 2.4 * inverse + 3 * inverse**2 + 5.35 * inverse**4
+
+
+def clamp_value(value: float, centre: float, radius: float) -> float:
+    return min(max(value, centre - radius), centre + radius)
+
+
+def compute_square_deviation(mean: float, mean_square: float, has_noise: bool) -> float:
+    """Return the clients' mean of (difference - mean)^2, in units of the clip.
+
+    Without noise, every square is taken to have been rounded down: small differences have squares of 0.
+    """
+    rounding_error = 0.0 if has_noise else ROUNDING_ERRORS.squared_difference
+    return max(min(mean_square, 1) - mean**2, 0) + rounding_error
+
+
+def _get_assumed_deviation(clip: float) -> float:
+    return min(_ASSUMED_DEVIATION_NATS, _MAX_ASSUMED_RELATIVE_DEVIATION * clip)
+
+
+def compute_unclipped_mean(clipped_mean: float, clip: float, deviation: float) -> float:
+    """Return the largest mean of values with `deviation` that have `clipped_mean` (Scarf's bound)."""
+    return clipped_mean + deviation**2 / (4 * (clip - clipped_mean)) if clipped_mean < clip else math.inf
 
 
 class PooledStatistics:
@@ -45,7 +76,6 @@ class PooledStatistics:
         ]
         deviation = rounds[-1].noise_deviation * math.sqrt(len(rounds))
         self._noise = StatisticsFields(*(item and deviation / item for item in NOISY_AMPLITUDES.tolist()))
-        self._median_factor = _MEDIAN_OF_THREE_DEVIATION if len(self._sets) > 1 else 1.0
 
     def estimate_train_loss(self) -> Estimate | None:
         return self._estimate_mean("train_loss", "train_count", *get_train_loss_range(self._has_noise))
@@ -55,25 +85,51 @@ class PooledStatistics:
         return self._estimate_mean(name, "client_count", 0, 1)
 
     def estimate_diverged_share(self) -> Estimate | None:
-        """Its error is that of one set, because a forger can make the highest honest set the median."""
-        mean = self._estimate_mean("diverged_count", "client_count", -1, 1)
-        return mean and Estimate(mean.value, mean.error / self._median_factor)
+        """Return the share of all released clients, clamped to the range around the median that chance gives.
+
+        Its error is one set's noise, because a forger can make the highest honest set the median.
+        """
+        if not (sets := self._list_counted_sets("client_count")):
+            return None
+        share = sum(sums.diverged_count for sums, _ in sets) / sum(count for _, count in sets)
+        set_size = median_low(count for _, count in sets)
+        error = self._noise.diverged_count / set_size
+        radius = min(math.sqrt(len(self.rounds) / set_size), _MAX_DIVERGED_SHIFT)
+        centre = median_low(sums.diverged_count / count for sums, count in sets)
+        return Estimate(clamp_value(share, centre, max(radius - 2 * error, 0)), error)
+
+    def has_diverged_majority(self, update_count: int) -> bool:
+        """`update_count` is that of all rounds. The released clients are a sample of it."""
+        if (share := self.estimate_diverged_share()) is None:
+            return False
+        count = sum(count for _, count in self._list_counted_sets("client_count"))
+        withheld_share = 0 if self._has_noise else max(1 - count / max(update_count, 1), 0)
+        sampling_error = 0.5 * math.sqrt(withheld_share * len(self.rounds) / count)
+        required_share = min(0.5 + PAUSE_ERRORS * sampling_error, _MAX_REQUIRED_DIVERGED_SHARE)
+        return share.value >= required_share + PAUSE_ERRORS * share.error
 
     def estimate_gain(self) -> Gain | None:
+        """A noisy job sends no squares, so its interval allows for the largest variance within the clip."""
         first, last = self.rounds[0].evaluation, self.rounds[-1].evaluation
         mean = self._estimate_mean("difference", "evaluated_count", -1, 1)
         if first is None or last is None or mean is None:
             return None
         sets = self._list_counted_sets("evaluated_count")
-        client_count = median(count for _, count in sets) / len(self.rounds)
-        variance = median(self._estimate_variance(sums, _MIN_RELATIVE_DEVIATION) for sums, _ in sets)
-        error = math.hypot(mean.error, self._median_factor * math.sqrt(variance / client_count))
-        factor = compute_interval_factor(math.inf if self._has_noise else max(client_count - 1, 1))
+        client_count = median_low(count for _, count in sets) / len(self.rounds)
+        if self._has_noise:
+            variance, factor = (
+                1 - clamp_value(max(abs(mean.value) - mean.error, 0), 0, 1) ** 2,
+                _NORMAL_QUANTILE,
+            )
+        else:
+            variance = median(self._estimate_variance(sums, 0) for sums, _ in sets)
+            factor = compute_interval_factor(max(client_count - 1, 1))
+        error = math.hypot(mean.error, _MEDIAN_DEVIATIONS[len(sets)] * math.sqrt(variance / client_count))
         return Gain(
             version=last.candidate_version,
             first_version=first.candidate_version,
             reference_version=last.reference_version,
-            value=0.0 - self._clip * min(max(mean.value, -1), 1),
+            value=0.0 - self._clip * clamp_value(mean.value, 0, 1),
             error=self._clip * factor * error,
             clip=self._clip,
         )
@@ -81,34 +137,76 @@ class PooledStatistics:
     def compute_rise_score(self, margin_nats: float) -> float:
         """Return the number of standard errors by which the mean difference exceeds `margin_nats`.
 
-        It compares sums, because a noisy count would make a ratio unreliable.
+        It compares sums, because a noisy count would make a ratio unreliable. Successive rounds have mostly
+        the same clients and chats, so only the noise averages out.
         """
-
-        def compute_score(sums: StatisticsFields) -> float:
+        scores = []
+        for sums in self._sets:
             count = min(max(sums.evaluated_count, 0), sums.client_count)
-            if not self._has_noise and count < MIN_CLIENT_COUNT * len(self.rounds):
-                return -math.inf
-            return (sums.difference - count * margin_nats / self._clip) / self._compute_sum_error(sums, count)
+            if self._has_noise:
+                variance = (_get_assumed_deviation(self._clip) / self._clip) ** 2
+            elif count >= MIN_CLIENT_COUNT * len(self.rounds):
+                variance = self._estimate_variance(sums, _PRIOR_DEVIATION_NATS / self._clip)
+            else:
+                continue
+            error = math.sqrt(self._noise.difference**2 + len(self.rounds) * count * variance)
+            scores.append((sums.difference - count * margin_nats / self._clip) / error)
+        return median_low(scores or [-math.inf])
 
-        return median_low(map(compute_score, self._sets))
+    def count_evaluators(self) -> Estimate | None:
+        """Return the clients with a difference in one round, in the set that decides compute_rise_score."""
+        if not (sets := self._list_counted_sets("evaluated_count")):
+            return None
+        error = _MEDIAN_DEVIATIONS[len(sets)] * self._noise.evaluated_count
+        return Estimate(median_low(count for _, count in sets) / len(self.rounds), error / len(self.rounds))
 
-    def estimate_rise_error(self) -> float:
-        """Return the standard error of compute_rise_score in nats. It is infinite without a known count."""
-        sets = self._list_counted_sets("evaluated_count")
-        return self._clip * median([self._compute_sum_error(*item) / item[1] for item in sets] or [math.inf])
+    def estimate_deviation(self) -> float:
+        """Return an upper estimate of the standard deviation of one client's difference, in nats."""
+        if self._has_noise:
+            return _ASSUMED_DEVIATION_NATS
+        deviations = [
+            math.sqrt(self._estimate_variance(sums, 0))
+            * compute_interval_factor(max(count / len(self.rounds) - 1, 1))
+            for sums, count in self._list_counted_sets("evaluated_count")
+        ]
+        return self._clip * median(deviations or [0.0]) / _NORMAL_QUANTILE
 
-    def _compute_sum_error(self, sums: StatisticsFields, count: float) -> float:
-        """Successive rounds have mostly the same clients and chats, so only the noise averages out."""
-        variance = self._estimate_variance(sums, _PRIOR_DEVIATION_NATS / self._clip)
-        return math.sqrt(self._noise.difference**2 + len(self.rounds) * count * variance)
+    def compute_detectable_difference(
+        self,
+        margin_nats: float,
+        clip: float,
+        report_count: int,
+        deviation: float,
+        affected_share: float = 1.0,
+    ) -> float:
+        """Return the mean difference at which compute_rise_score exceeds PAUSE_ERRORS, or infinity.
+
+        That is for `report_count` later rounds with `clip`, as many clients as these rounds have, and a
+        standard deviation of `deviation` nats. Only `affected_share` of the clients measure the difference.
+        """
+        if (evaluators := self.count_evaluators()) is None:
+            return math.inf
+        count = evaluators.value - evaluators.error
+        if self._has_noise:
+            noise = clip * self._noise.difference / math.sqrt(len(self.rounds) * report_count) / count
+            error = math.hypot(noise, _get_assumed_deviation(clip) / math.sqrt(count))
+            score_error = error
+        else:
+            error = min(deviation, clip) / math.sqrt(count)
+            score_error = math.hypot(error, _PRIOR_DEVIATION_NATS / math.sqrt(count * max(count - 1, 1)))
+        clipped_mean = margin_nats + PAUSE_ERRORS * score_error + _POWER_ERRORS * error
+        return compute_unclipped_mean(clipped_mean / affected_share, clip, deviation)
 
     def _estimate_variance(self, sums: StatisticsFields, prior_deviation: float) -> float:
-        """Return that of one client's difference, in units of the clip."""
-        if self._has_noise:
-            return min(_ASSUMED_DEVIATION_NATS / self._clip, _MAX_ASSUMED_RELATIVE_DEVIATION) ** 2
-        square_sum = max(sums.squared_difference - sums.difference**2 / sums.evaluated_count, 0)
-        degrees_of_freedom = max(sums.evaluated_count / len(self.rounds) - 1, 1)
-        return (square_sum / len(self.rounds) + prior_deviation**2) / degrees_of_freedom
+        """Return that of one client's difference without noise, in units of the clip."""
+        count = sums.evaluated_count
+        square_deviation = compute_square_deviation(
+            sums.difference / count, sums.squared_difference / count, has_noise=False
+        )
+        client_count = count / len(self.rounds)
+        # The prior and the allowance for rounding both cover a spread that the squares do not show.
+        excess = max(prior_deviation**2 - client_count * ROUNDING_ERRORS.squared_difference, 0)
+        return (client_count * square_deviation + excess) / max(client_count - 1, 1)
 
     def _list_counted_sets(self, count_name: str) -> list[tuple[StatisticsFields, float]]:
         """Return the sets that have a mean, each with its divisor. With noise they share the median count."""
@@ -116,7 +214,8 @@ class PooledStatistics:
         if self._has_noise:
             counts = [min(median(counts), self._sets[0].client_count)] * len(counts)
         min_count = max(
-            _MIN_COUNT_ERRORS * self._median_factor * getattr(self._noise, count_name), MIN_CLIENT_COUNT
+            MIN_COUNT_ERRORS * _MEDIAN_DEVIATIONS[len(counts)] * getattr(self._noise, count_name),
+            MIN_CLIENT_COUNT,
         )
         return [(sums, count) for sums, count in zip(self._sets, counts, strict=True) if count >= min_count]
 
@@ -127,4 +226,6 @@ class PooledStatistics:
         mean = median(getattr(sums, name) / count for sums, count in sets)
         noise = math.hypot(getattr(self._noise, name), min(abs(mean), 1) * getattr(self._noise, count_name))
         radius = (high - low) / 2
-        return Estimate(low + radius * (mean + 1), radius * self._median_factor * noise / sets[0][1])
+        return Estimate(
+            low + radius * (mean + 1), radius * _MEDIAN_DEVIATIONS[len(sets)] * noise / sets[0][1]
+        )

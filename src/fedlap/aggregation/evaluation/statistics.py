@@ -31,6 +31,8 @@ _EXACT_AMPLITUDES = 4 * _WORD_BASE ** (WORD_COUNTS - 1)
 _RECENT_CLIP = 0.5
 _NOISY_RECENT_CLIP = 0.25
 _RECENT_CLIP_MARGINS = 4
+ROUNDING_ERRORS = StatisticsFields(*(0.5 / _EXACT_AMPLITUDES).tolist())
+"""Without noise, the largest rounding error of one client's field."""
 
 
 def get_train_loss_range(has_noise: bool) -> tuple[float, float]:

@@ -4,7 +4,7 @@ import math
 from statistics import fmean
 
 from fedlap.aggregation.privacy.noise import list_version_variances
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import JobDescriptor, compute_min_gain_clip
 from fedlap.protocol.privacy import STRIPE_COUNT
 
 # The weight of the last version's noise, against the mean over the versions that clients train on.
@@ -119,7 +119,8 @@ def choose_statistics_cost(job: JobDescriptor, budget_per_round: float) -> float
 def choose_gain_clip(job: JobDescriptor) -> float:
     """A wider clip adds noise to the gain of the private `job`, and a narrower one understates it."""
     clip = _FULL_GAIN_CLIP * estimate_gain_share(job) if job.spec.kind == "training" else 0.0
-    return round(min(max(clip, _GAIN_CLIP_RANGE[0]), _GAIN_CLIP_RANGE[1]), 1)
+    clip = round(min(max(clip, _GAIN_CLIP_RANGE[0]), _GAIN_CLIP_RANGE[1]), 1)
+    return max(clip, compute_min_gain_clip(job.spec))
 
 
 def _estimate_noiseless_gain(job: JobDescriptor, block_rate: float) -> float:

@@ -15,7 +15,8 @@ from fedlap.coordinator.dashboard.quality import (
     describe_quality,
 )
 from fedlap.coordinator.diagnosis import ClusterReport
-from fedlap.coordinator.feedback.quality import estimate_work_share, list_statistics
+from fedlap.coordinator.feedback.quality import estimate_work_share
+from fedlap.coordinator.feedback.windows import list_statistics
 from fedlap.coordinator.problems.problem import halts_job
 from fedlap.coordinator.progress import (
     TimedRound,
@@ -82,7 +83,9 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         submitter=job.submitter,
         reason=job.reason,
         settings=" ".join(f"{line}." for line in job.describe_targeting()),
-        needs_attention=end.level == "warning" or job.reason_code in DIVERGENCE_CODES,
+        needs_attention=end.level == "warning"
+        or job.reason_code in DIVERGENCE_CODES
+        or bool(job.quality.warning),
         is_masked=job.privacy != PLAIN_PRIVACY,
         latest_version=job.latest_version,
         round_count=job.spec.rounds,
@@ -153,8 +156,14 @@ def _assess_transfers(timed_rounds: Sequence[TimedRound], job: JobStatus) -> Ans
     is_hidden = period_seconds / train_seconds <= _HIDDEN_TRANSFER_RATIO
     if (rounds := list_statistics(job.history)) and rounds[-1].noise_deviation:
         detail = f"A round takes {period_seconds:.1f} s, and its scheduled training {train_seconds:.1f} s."
-        if (share := estimate_work_share(rounds, "token_share")) is None or not share.value:
+        if (share := estimate_work_share(rounds, "token_share")) is None:
             detail, suffix = f"{detail} The privacy noise hides how much of that is idle.", " of the schedule"
+        elif share.value <= 2 * share.error:
+            return Answer(
+                "No measurable training",
+                f"{detail} Real examples fill none of that, within the privacy noise.",
+                "warning",
+            )
         else:
             budgets = [item.step_budget or job.spec.local_steps for item in job.history[-len(rounds) :]]
             factor = job.spec.local_steps * len(budgets) / sum(budgets)

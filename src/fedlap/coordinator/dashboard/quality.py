@@ -10,6 +10,8 @@ UNKNOWN_HEADLINE = "Not known yet"
 DIVERGENCE_CODES = ("diverged", "finished_diverged", "cancelled_diverged")
 # The best of many gains exceeds the latest by more than any one does.
 _BEST_GAIN_ERROR_FACTOR = 1.5
+# Fewer clients or reports widen an interval by more than this.
+_WIDER_ERROR_FACTOR = 1.5
 
 
 class Verdict(NamedTuple):
@@ -34,7 +36,27 @@ def _find_larger_gain(job: JobStatus, latest: Gain) -> Gain | None:
     return max(gains, key=lambda gain: gain.value - gain.error, default=None)
 
 
+def _find_narrower_gain(job: JobStatus, latest: Gain) -> Gain | None:
+    """Return the latest clear gain, if `latest` is inconclusive only because of its wider interval."""
+    for summary in reversed(job.history):
+        gain, evaluation = summary.gain, summary.statistics and summary.statistics.evaluation
+        if (
+            gain
+            and evaluation
+            and evaluation.kind == "total"
+            and _WIDER_ERROR_FACTOR * gain.error < latest.error
+        ):
+            is_consistent = abs(gain.value - latest.value) <= latest.error
+            return gain if is_consistent and abs(gain.value) > gain.error else None
+    return None
+
+
 def describe_quality(job: JobStatus) -> Verdict:
+    verdict = _judge_job(job)
+    return verdict._replace(level="warning") if job.quality.warning else verdict
+
+
+def _judge_job(job: JobStatus) -> Verdict:
     gain, clauses = job.quality.gain, job.quality.list_clauses()
     if job.quality.divergence or job.reason_code in DIVERGENCE_CODES:
         divergence = job.quality.divergence or "the loss diverged"
@@ -46,6 +68,8 @@ def describe_quality(job: JobStatus) -> Verdict:
     if gain.value >= -gain.error and (best := _find_larger_gain(job, gain)):
         headline = "Yes, but past its best" if gain.value > gain.error else "Not clear"
         return Verdict(headline, _join_clauses(*clauses, best.format_clause()), "warning")
+    if abs(gain.value) <= gain.error and (earlier := _find_narrower_gain(job, gain)):
+        return _judge_gain(earlier.value, earlier.error, [earlier.format_clause(), *clauses])
     return _judge_gain(gain.value, gain.error, clauses)
 
 

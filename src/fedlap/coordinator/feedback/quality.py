@@ -4,25 +4,33 @@ See journal/paired-evaluation.md.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from fedlap.aggregation.evaluation.comparison import estimate_comparison
-from fedlap.aggregation.evaluation.estimates import MIN_CLIENT_COUNT, PooledStatistics, ShareName
+from fedlap.aggregation.evaluation.estimates import PAUSE_ERRORS, PooledStatistics, ShareName
+from fedlap.coordinator.feedback.pause_threshold import describe_pause_threshold
+from fedlap.coordinator.feedback.windows import (
+    MAX_POOLED_ROUNDS,
+    find_latest_gain,
+    iterate_windows,
+    list_statistics,
+    list_window_sizes,
+    select_kind,
+)
+from fedlap.protocol.evaluation import compute_evaluation_interval
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import LossDetail, RoundSummary
-from fedlap.protocol.statistics import Estimate, Gain, JobQuality, RoundStatistics
+from fedlap.protocol.statistics import Estimate, JobQuality, RoundStatistics
 
-PAUSE_ERRORS = 4.5
-"""The self-pause needs an excess of this many standard errors."""
-MAX_POOLED_ROUNDS = 512
 # A noisy share with a larger standard error says too little to be shown.
 _MAX_SHARE_ERROR = 0.1
-
-
-def list_statistics(history: Sequence[RoundSummary]) -> list[RoundStatistics]:
-    return [summary.statistics for summary in history[-MAX_POOLED_ROUNDS:] if summary.statistics]
+# The warning about updates without work pools the latest rounds until the share has this standard error. It
+# needs a share that is within _WORK_ERRORS standard errors of 0, and as many below _MAX_WARNED_WORK_SHARE.
+_TARGET_WORK_ERROR = 0.01
+_WORK_ERRORS = 3.0
+_MAX_WARNED_WORK_SHARE = 0.5
 
 
 def estimate_work_share(rounds: Sequence[RoundStatistics], name: ShareName) -> Estimate | None:
@@ -71,47 +79,25 @@ def assess_quality(
 ) -> JobQuality:
     """An operator who resumed the job after a divergence has accepted the losses of `accepted_version`."""
     rounds, margin = list_statistics(history), math.log(job.spec.divergence_factor)
-    total, recent = (
-        [item for item in rounds if item.evaluation and item.evaluation.kind == kind]
-        for kind in ("total", "recent")
-    )
-    checked_series = [
-        [item for item in series if item.evaluation and item.evaluation.reference_version >= accepted_version]
-        for series in (total, recent)
+    checked = [
+        item for item in rounds if item.evaluation and item.evaluation.reference_version >= accepted_version
     ]
-    windows = [window for series in checked_series for window in _iterate_windows(series)]
-    first = [item for item in recent if item.evaluation and not item.evaluation.reference_version]
-    limitation = _describe_limitation(windows, margin)
-    if not windows:
-        limitation = (
-            f"no two versions{' since the resumption' if accepted_version else ''} have been compared"
-        )
+    windows = [
+        window for kind in ("total", "recent") for window in iterate_windows(select_kind(checked, kind))
+    ]
+    limitation = f"no two versions{' since the resumption' if accepted_version else ''} have been compared"
+    if windows:
+        limitation = describe_pause_threshold(job, history, accepted_version)
+    # In a later "recent" evaluation, a client may have replaced version 0 with another reference.
+    first = [item for item in rounds if item.evaluation and item.evaluation.candidate_version == 1]
+    warnings = _describe_missing_work(rounds), _describe_diverged_clients(job, history)
     return JobQuality(
-        gain=_find_latest_gain(total or first),
-        divergence=_find_diverged_majority(rounds[max(accepted_version - len(history) + len(rounds), 0) :])
+        gain=find_latest_gain(select_kind(rounds, "total") or first),
+        divergence=_find_diverged_majority(history[max(accepted_version, len(history) - MAX_POOLED_ROUNDS) :])
         or _find_rise(windows, margin),
         limitation=limitation,
+        warning="; ".join(filter(None, warnings)) or None,
     )
-
-
-def _iterate_windows(rounds: Sequence[RoundStatistics]) -> Iterator[PooledStatistics]:
-    """Pool the reports of the latest 1, 2, 4, ... evaluations: a small rise takes longer to show."""
-    starts = [i for i, item in enumerate(rounds) if i == 0 or item.evaluation != rounds[i - 1].evaluation]
-    for count in _list_window_sizes(len(starts)):
-        yield PooledStatistics(rounds[starts[-count] :])
-
-
-def _list_window_sizes(max_size: int) -> list[int]:
-    return [min(2**power, max_size) for power in range((2 * max_size - 1).bit_length())] if max_size else []
-
-
-def _has_evaluators(statistics: RoundStatistics) -> bool:
-    return any(sums.evaluated_count >= MIN_CLIENT_COUNT for sums in statistics.set_sums)
-
-
-def _find_latest_gain(rounds: Sequence[RoundStatistics]) -> Gain | None:
-    rounds = [item for item in rounds if item.noise_deviation or _has_evaluators(item)]
-    return next(filter(None, (window.estimate_gain() for window in _iterate_windows(rounds))), None)
 
 
 def _find_rise(windows: Sequence[PooledStatistics], margin: float) -> str | None:
@@ -127,24 +113,36 @@ def _find_rise(windows: Sequence[PooledStatistics], margin: float) -> str | None
     return None
 
 
-def _find_diverged_majority(rounds: Sequence[RoundStatistics]) -> str | None:
-    for size in _list_window_sizes(len(rounds)):
-        share = PooledStatistics(rounds[-size:]).estimate_diverged_share()
-        if share and share.value >= 0.5 + PAUSE_ERRORS * share.error:
+def _find_diverged_majority(history: Sequence[RoundSummary]) -> str | None:
+    rounds, update_counts = list_statistics(history), [item.counted_count for item in history]
+    for size in list_window_sizes(len(rounds)):
+        if PooledStatistics(rounds[-size:]).has_diverged_majority(sum(update_counts[-size:])):
             period = f"{size} rounds" if size > 1 else "round"
             return f"at least half of the clients of the last {period} reported a loss that is not finite"
     return None
 
 
-def _describe_limitation(windows: Sequence[PooledStatistics], margin: float) -> str | None:
-    cause, result = "too few clients report a held-out loss", "so the self-pause cannot detect a rise"
-    if not any(window.rounds[-1].noise_deviation for window in windows):
-        return None if any(_has_evaluators(window.rounds[-1]) for window in windows) else f"{cause}, {result}"
-    rises = [
-        rise
-        for window in windows
-        if (rise := margin + PAUSE_ERRORS * window.estimate_rise_error()) < window.rounds[-1].difference_clip
-    ]
-    if not rises:
-        return f"{cause} to outweigh the privacy noise, {result}"
-    return f"the self-pause needs a rise of about {min(rises):.2g} nats"
+def _describe_diverged_clients(job: JobDescriptor, history: Sequence[RoundSummary]) -> str | None:
+    """A held-out loss that is not finite may be reported only once per evaluation interval."""
+    for summary in reversed(history[-compute_evaluation_interval(job) :]):
+        if summary.diverged_count:
+            return (
+                f"{summary.diverged_count:,} of {summary.counted_count:,} clients of round {summary.round} "
+                "reported a loss that is not finite"
+            )
+    return None
+
+
+def _describe_missing_work(rounds: Sequence[RoundStatistics]) -> str | None:
+    """It reads only the released sums, so it costs no privacy budget."""
+    share = None
+    for size in list_window_sizes(len(rounds)):
+        share = PooledStatistics(rounds[-size:]).estimate_share("step_share")
+        if share is None or share.error <= _TARGET_WORK_ERROR:
+            break
+    if share is None or share.value > (radius := _WORK_ERRORS * share.error):
+        return None
+    if (max_share := max(share.value, 0) + radius) > _MAX_WARNED_WORK_SHARE:
+        return None
+    bound = f"at most {max_share:.0%}" if radius else "none"
+    return f"the updates hold no measurable work: {bound} of the recent steps ran on real examples"

@@ -64,6 +64,16 @@ def find_client_problem(job: JobStatus) -> Problem | None:
     return Problem("clients_failing", None, message, fix, job.job_id)
 
 
+def find_quality_problem(job: JobStatus) -> Problem | None:
+    if job.quality.warning is None:
+        return None
+    fix = (
+        "Check the clients' logs, trainers and chats. A private job spends its budget meanwhile, "
+        f"so consider `fedlap job pause {job.job_id}`."
+    )
+    return Problem("updates_failing", None, f"Job {job.job_id}: {job.quality.warning}.", fix, job.job_id)
+
+
 def is_caused_by_nodes(job: JobStatus) -> bool:
     """Return False if the job awaits its owner or some of its clients, which need not stop a restart."""
     if job.progress is None:

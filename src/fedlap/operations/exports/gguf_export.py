@@ -18,6 +18,7 @@ from fedlap.operations.job_control.jobs import (
     download_chain,
     ignore_progress,
     resolve_version,
+    warn_if_diverged,
     warn_if_unfinished,
 )
 from fedlap.operations.operator_client import OperatorClient
@@ -145,6 +146,7 @@ async def export_gguf(
         else:
             provenance.write_provenance(chain, version, model_path.replace(path), signature, privacy, digest)
     warn_if_unfinished(version, status.spec.rounds)
+    warn_if_diverged(status)
     is_finished = version == status.spec.rounds
     return ExportedFile(status.job_id, version, str(output_path), signature is not None, is_finished, share)
 

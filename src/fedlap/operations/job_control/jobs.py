@@ -48,7 +48,7 @@ logger = logging.getLogger(__name__)
 
 
 class JobNotFinishedError(FedlapError):
-    """The job is paused or cancelled, or has not ended within the caller's timeout."""
+    """The job is paused, cancelled or diverged, or has not ended within the caller's timeout."""
 
     code = "job_not_finished"
 
@@ -59,7 +59,7 @@ class JobNotFinishedError(FedlapError):
     def __str__(self) -> str:
         status = self.status
         return (
-            f"job {status.job_id} has not finished: it is {status.phase} "
+            f"job {status.job_id} has not succeeded: it is {status.phase} "
             f"at version {status.latest_version} of {status.spec.rounds}. {status.reason}"
         )
 
@@ -181,13 +181,17 @@ async def watch_job(client: OperatorClient, job_id: str) -> AsyncIterator[JobSta
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
+def has_succeeded(status: JobStatus) -> bool:
+    return status.phase == "finished" and status.reason_code != "finished_diverged"
+
+
 async def wait_for_job(
     client: OperatorClient, job_id: str, timeout_seconds: float | None = None
 ) -> JobStatus:
-    """Return the status of the finished job. Raise JobNotFinishedError if it stops or times out first."""
+    """Return the status of the finished job. Raise JobNotFinishedError if it stops, diverges or times out."""
     start_time = time.monotonic()
     async for status in watch_job(client, job_id):
-        if status.phase == "finished":
+        if has_succeeded(status):
             return status
         if timeout_seconds is not None and time.monotonic() - start_time >= timeout_seconds:
             break
@@ -207,12 +211,18 @@ async def export_job(
         client, reference, output_directory, report_progress, include_history=include_history
     )
     warn_if_unfinished(export.version, export.round_count)
+    warn_if_diverged(await client.get_job(export.job_id))
     return export
 
 
 def warn_if_unfinished(version: int, round_count: int) -> None:
     if version != round_count:
         logger.warning(describe_unfinished_version(version, round_count))
+
+
+def warn_if_diverged(status: JobStatus) -> None:
+    if status.quality.divergence:
+        logger.warning("job %s has diverged: %s", status.job_id, status.quality.divergence)
 
 
 async def download_chain(

@@ -33,11 +33,16 @@ def check_evaluation(
     """`noise` has one row per evaluation set: the noise that the key holders added to its words."""
     terms = msgspec.json.decode(source.descriptor_text, type=_EvaluationDocument).masking
     sums, deviations = _sum_sets(source, terms, noise)
-    # The mean of the sets stays within one set's standard deviation of their median.
-    limits, medians = np.hypot(deviations, math.sqrt(len(source.updates) / len(sums))), np.median(sums, 0)
-    count, *totals = len(sums) * sums.mean(0).clip(medians - limits, medians + limits)
-    count = max(min(count, len(source.updates)), 1)
-    difference, sign = np.clip(np.array(totals) / count, -1, 1)
+    sums = sums if deviations.any() else sums[sums[:, 0] >= 1]
+    counts = sums[:, :1].clip(-3 * deviations[0])
+    count = max(min(counts.sum(), len(source.updates)), 1)
+    means = sums[:, 1:].sum(0) / count
+    if len(sums) == 3:  # The mean stays within one set's standard deviation of the median of the sets' means.
+        set_count = max(min(np.median(counts), len(source.updates) / 3), 1)
+        limits = np.hypot(deviations[1:], math.sqrt(set_count)) / set_count
+        medians = np.median(sums[:, 1:] / counts.clip(1), 0)
+        means = means.clip(medians - limits, medians + limits)
+    difference, sign = means.clip(-1, 1)
     for name, expected, tolerance in (
         ("client_count", count, 0.5 + _SUM_TOLERANCE),
         ("difference", terms.gain_clip * difference, terms.gain_clip * _SUM_TOLERANCE / count),
