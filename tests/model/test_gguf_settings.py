@@ -147,8 +147,11 @@ def test_file_without_a_template_is_prompted_in_chatml(convert_file, change_writ
 
 
 def test_chat_with_tools_has_the_tool_use_template(convert_file):
-    directory = convert_file(lambda writer: writer.add_string("tokenizer.chat_template.tool_use", "Tools"))
-    tokenizer = load_tokenizer(directory)
+    def change_writer(writer):
+        remove_template(writer)
+        writer.add_string("tokenizer.chat_template.tool_use", "Tools")
+
+    tokenizer = load_tokenizer(convert_file(change_writer))
 
     assert tokenizer.apply_chat_template(MESSAGES, tools=[{"name": "note"}], tokenize=False) == "Tools"
     assert tokenizer.apply_chat_template(MESSAGES, tokenize=False).startswith("<|im_start|>user")

@@ -141,8 +141,8 @@ def read_added_token_types(header: GgufHeader, tokens: list[str]) -> dict[int, i
 
 def read_default_template(header: GgufHeader) -> str | None:
     """Return the template for a chat without tools, or None if llama.cpp uses ChatML."""
-    templates = (header.get_value(key, str, "") for key in (TEMPLATE_KEY, f"{TEMPLATE_KEY}.tool_use"))
-    return next((template for template in templates if template not in ("", "chatml")), None)
+    template = header.get_value(TEMPLATE_KEY, str, "")
+    return None if template in ("", "chatml") else template
 
 
 def _add_bos_token(header: GgufHeader, template: str, bos_token: str | None) -> str:
