@@ -8,6 +8,6 @@
 | `training/escaped_tool_argument_becomes_special_token` | The escaper ran before `arguments` was decoded | The encoder decodes first. Decoding repeats until the value is no JSON text, or a twice-encoded string would pass the escaper again |
 | `training/zeroed_first_record_hides_all_chats` | `json.detect_encoding` takes leading zero bytes for UTF-32 | After four zero bytes, the end of the first key decides. A fallback to UTF-8 would have lost UTF-16 files. A record that directly follows the zeros is read too |
 
-**Tests.** The last three of `tests/training/test_chats.py`, and `test_special_token_in_tool_arguments_stays_text_in_any_json_spelling`.
+**Tests.** Those of target flags and of a zero-filled start in `tests/training/test_chats.py`, and `test_special_token_in_tool_arguments_stays_text_in_any_json_spelling`.
 
 **Cost.** A flag on a part skips the chat's later replies too, with a warning, as all lost input does.

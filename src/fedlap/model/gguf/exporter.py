@@ -76,9 +76,10 @@ def get_base(chain: ManifestChain) -> tuple[ModelBase, Asset]:
 
 
 def _get_template_digest(chain: ManifestChain) -> str:
-    return next(
-        item.digest for item in chain.descriptor.layout.assets if item.file_name == TEMPLATE_FILE_NAME
-    )
+    for asset in chain.descriptor.layout.assets:
+        if asset.file_name == TEMPLATE_FILE_NAME:
+            return asset.digest
+    raise InvalidInputError(f"job {chain.descriptor.job_id} lacks the asset {TEMPLATE_FILE_NAME}")
 
 
 def list_gguf_blobs(chain: ManifestChain, version: int) -> list[str]:
