@@ -34,6 +34,8 @@ class Machine:
         self.image = DiskImage()
         self.snapshots = [DiskImage()]
         self.is_disk_full = False
+        self.max_blob_count = None
+        self.is_collecting_garbage = True
         self.record_write_delay_seconds = 0.0
         self.is_damaged = True
         """From the first start or the disk's damage until the replica has recovered, with intact blobs."""
@@ -113,7 +115,7 @@ class Machine:
         async def delete_released_blobs():
             nonlocal previous_blobs
             for digest in previous_blobs:
-                if not replica.is_blob_needed(digest):
+                if self.is_collecting_garbage and not replica.is_blob_needed(digest):
                     self.image.blobs.pop(digest, None)
             previous_blobs = list(replica.live_blobs)
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import math
+import os
 import zlib
 from dataclasses import dataclass, field
 
@@ -87,9 +89,21 @@ class SimulatedDisk:
 
     async def write_probe(self):
         await self._wait_for_device()
+        machine = self._machine
+        if machine.is_disk_full:
+            return 0
+        return machine.max_blob_count and machine.max_blob_count - len(machine.image.blobs)
 
     async def write_blob(self, digest):
-        await self._write(lambda image: image.blobs.update({digest: True}))
+        def add_blob(image):
+            if len({*image.blobs, digest}) > (self._machine.max_blob_count or math.inf):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            image.blobs[digest] = True
+
+        await self._write(add_blob)
+
+    async def list_blobs(self):
+        return set(self._machine.image.blobs)
 
     async def read_links(self, digest):
         return None if await self.discard_if_corrupt(digest) else parse_links(digest)
