@@ -1,6 +1,7 @@
 """Which ended jobs a submission deletes, and how the operator learns of it."""
 
 import asyncio
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -8,15 +9,18 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.job import app
+from fedlap.coordinator.api.retention import Retention
 from fedlap.coordinator.server import run_coordinator
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.runtime.config import load_node_config, update_node_settings
+from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import write_access_profile
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase
-from tests.support.trainer import TinyTrainer, submit_tiny_job
+from tests.support.trainer import TinyTrainer, create_tiny_model, submit_tiny_job
 
 SPEC = JobSpec(rounds=1, clients_per_round=2, local_steps=2)
 
@@ -105,3 +109,46 @@ async def test_a_restart_applies_the_limit_on_a_full_disk(tmp_path, monkeypatch)
             assert await list_job_ids(operator) == (expected_ids[2:] if is_applied else expected_ids)
             assert ((await operator.read_audit_log())[-1].action == "expire") == is_applied
         assert not (is_applied and (directory / "data/reserve").exists())
+
+
+def limit_disk(monkeypatch, directory, free_bytes):
+    """Give the coordinator a disk with `free_bytes`, whose use follows its blobs."""
+    blob_directory = get_node_directory(directory, "coordinator-1") / "data/blobs"
+
+    def measure_blobs():
+        size_bytes = 0
+        for path in blob_directory.iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                size_bytes += path.stat().st_size
+        return size_bytes
+
+    usage, total_bytes = shutil.disk_usage(directory), measure_blobs() + free_bytes
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage._replace(free=total_bytes - measure_blobs()))
+
+
+@pytest.mark.parametrize("free_bytes", [2**19, 6 * 2**20], ids=["at_the_upload", "at_the_submission"])
+async def test_a_model_that_needs_the_space_of_surplus_jobs_deletes_them_first(
+    tmp_path, monkeypatch, free_bytes
+):
+    store = BlobStore(tmp_path / "model")
+    async with run_servers(tmp_path, retained_job_count=1) as operator:
+        for job_id, parameter_count in (("first", 2**22), ("second", 2**10)):
+            await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id, parameter_count=parameter_count)
+            await operator.control_job(job_id, "cancel")
+        limit_disk(monkeypatch, tmp_path, free_bytes)
+        too_large = JobSubmission("large", SPEC, create_tiny_model(store, parameter_count=2**23))
+        with pytest.raises(ConflictError, match="does not fit"):
+            await operator.submit_job(too_large, store.get_path)
+        submission = JobSubmission("third", SPEC, create_tiny_model(store, parameter_count=2**18))
+        await operator.check_submission(submission)
+        assert await list_job_ids(operator) == ["first", "second"]
+
+        assert (await operator.submit_job(submission, store.get_path)).expired_job_ids == ("first",)
+        assert await list_job_ids(operator) == ["second", "third"]
+
+
+def test_a_refusal_names_the_jobs_that_were_deleted_for_the_submission():
+    retention = Retention(1, unreported_ids={"alice": ("first",)})
+    with pytest.raises(ConflictError, match="Deleted first"), retention.report_deletions("alice"):
+        raise ConflictError("full")
+    assert not retention.unreported_ids

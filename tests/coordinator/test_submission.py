@@ -327,7 +327,7 @@ async def test_of_two_concurrent_models_that_fit_only_alone_one_is_refused(tmp_p
     """The replaced methods stand for followers with space for one model."""
     stored_models, checked_ids = [], set()
 
-    async def require_space(space, state, job, blob_sizes):
+    async def require_space(space, state, job, blob_sizes, surplus_jobs=()):
         checked_ids.add(job.job_id)
         if stored_models and set(blob_sizes) not in stored_models:
             raise ConflictError("the model does not fit")

@@ -1,10 +1,18 @@
 """Replicas whose disks cannot hold their old and their new blobs together. On a virtual clock."""
 
 import asyncio
+import errno
+import os
+from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
+from fedlap.protocol.errors import UnavailableError
+from fedlap.replication.messages import Accept, Lineage
+from tests.replication.simulation.cluster import LOG_LENGTH
 from tests.replication.simulation.environment import list_live_blobs
+from tests.replication.simulation.mutations import DELETION_MUTATIONS, apply_mutation
 from tests.replication.simulation.run import run_in_virtual_time
 from tests.replication.test_exclusion import list_links, wait_for_commits, wait_until
 from tests.replication.test_simulation import finish_schedule, replace_disk, start_cluster
@@ -25,7 +33,6 @@ async def wait_for_expiry(cluster, machine):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a replica downloads before it deletes")
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_replica_that_missed_an_expiry_catches_up_on_a_full_disk(replica_count, is_restarted):
@@ -46,7 +53,6 @@ def test_replica_that_missed_an_expiry_catches_up_on_a_full_disk(replica_count, 
     assert not run_in_virtual_time(run_schedule())
 
 
-@pytest.mark.xfail(strict=True, reason="the leader stores a record that no majority has space for")
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_followers_restart_after_their_disks_have_halted_the_commits(replica_count):
     async def run_schedule():
@@ -65,3 +71,73 @@ def test_followers_restart_after_their_disks_have_halted_the_commits(replica_cou
         return await finish_schedule(cluster)
 
     assert not run_in_virtual_time(run_schedule())
+
+
+async def fill_the_followers_during_a_write():
+    """The leader's record is not committed, and would release one of their blobs."""
+    cluster, leader, followers = await start_cluster(3)
+    await wait_until(lambda: len(leader.image.record.payload.split()) == LOG_LENGTH + 1, 60.0, 0.0002)
+    for follower in followers:
+        follower.is_disk_full = True
+    await asyncio.sleep(10.0)
+    for follower in followers:
+        follower.is_disk_full = False
+    return await finish_schedule(cluster)
+
+
+async def fill_a_disk_beside_an_outdated_peer():
+    cluster, leader, (outdated, full) = await start_cluster(3)
+    await wait_until(lambda: outdated.participant.replica.committed_record is outdated.image.record)
+    cluster.blocked_links = list_links(outdated, [leader, full])
+    assert await wait_for_commits(cluster)
+    cluster.blocked_links = list_links(leader, [outdated, full])
+    await asyncio.sleep(0.5)
+    full.is_disk_full = True
+    await asyncio.sleep(20.0)
+    full.is_disk_full = False
+    return await finish_schedule(cluster)
+
+
+async def fill_a_disk_of_another_lineage():
+    """Its recovery is suspended, as if it had not heard from a quorum yet."""
+    cluster, _, (full, _) = await start_cluster(3)
+    image = full.image.copy()
+    image.record = image.committed_record = replace(image.record, lineage=Lineage("other"))
+    replace_disk(full, image)
+    full.participant._recover_and_campaign = asyncio.Event().wait
+    full.participant.replica.write_error = os.strerror(errno.ENOSPC)
+    await asyncio.sleep(20.0)
+    cluster.stop_machines()
+    return cluster.violations
+
+
+async def deliver_a_late_accept_after_the_deletion():
+    """The record of that Accept references a deleted blob, which no peer has any more."""
+    cluster, leader, (full, _) = await start_cluster(3)
+    full.is_disk_full, record = True, full.image.record
+    await wait_until(lambda: leader.image.record.index > record.index)
+    late_record, blobs = leader.image.record, dict(leader.image.blobs)
+    assert await wait_until(lambda: full.image.superseded_blobs.intersection(late_record.blobs))
+    cluster.blocked_links = list_links(full, cluster.machines.values())
+    await asyncio.sleep(10.0)
+    full.is_disk_full = False
+    full.image.blobs |= dict.fromkeys(blobs.keys() - full.image.superseded_blobs, True)
+    with suppress(UnavailableError):
+        await full.participant.replica.handle_request(Accept(late_record))
+    return await finish_schedule(cluster)
+
+
+SCHEDULES_BY_MUTATION = {
+    "uncommitted_record_supersedes": fill_the_followers_during_a_write,
+    "earlier_record_supersedes": fill_a_disk_beside_an_outdated_peer,
+    "other_lineage_supersedes": fill_a_disk_of_another_lineage,
+    "superseded_blob_counts_as_stored": deliver_a_late_accept_after_the_deletion,
+}
+
+
+@pytest.mark.parametrize("name", DELETION_MUTATIONS)
+def test_directed_schedule_passes_and_catches_its_mutation(name):
+    assert not run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
+    with apply_mutation(DELETION_MUTATIONS[name]):
+        violations = run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
+    assert any("no commit has released" in item or "without its blobs" in item for item in violations)

@@ -13,7 +13,7 @@ import pytest
 
 from fedlap import failpoints
 from fedlap.operations.cluster.provisioning import get_node_directory
-from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
 from fedlap.replication import state_files
 from fedlap.replication.messages import Record
@@ -420,3 +420,31 @@ async def test_first_scrub_hashes_only_the_blobs_that_changed_since_their_write(
         await leader._scrubber.scrub_files()
         assert hashed_digests == [corrupt_digest]
         await wait_until(lambda: leader.blobs.verify_blob(corrupt_digest))
+
+
+async def test_follower_with_a_full_disk_deletes_expired_blobs_before_it_downloads(tmp_path, monkeypatch):
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        full = next(service for service in services if service is not leader)
+        kept, expired, new = (leader.blobs.write_blob(bytes([index])) for index in range(3))
+        await leadership.write(b"first", [kept, expired])
+        await wait_until(lambda: full.get_payload() == b"first")
+        foreign_path = full.blobs.get_path(compute_digest(b"foreign"))
+        foreign_path.write_bytes(b"foreign")
+        for service in services:
+            service.pin_blob(new, 3600.0)
+        # The foreign file suspends deletions for this long, like a copy into the directory.
+        monkeypatch.setattr(garbage, "GRACE_SECONDS", 3.0)
+        download_blob = full._network.download_blob
+
+        async def download_if_space_is_free(peer_id, digest):
+            if full.blobs.has_blob(expired):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            await download_blob(peer_id, digest)
+
+        monkeypatch.setattr(full._network, "download_blob", download_if_space_is_free)
+        await leadership.write(b"second", [kept, new])
+
+        await wait_until(lambda: full.get_payload() == b"second")
+        assert full.blobs.list_digests() == {kept, new, foreign_path.name}
+        assert not full.get_status().missing_blob_count

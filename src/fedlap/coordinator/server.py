@@ -130,7 +130,7 @@ class Coordinator:
         store = StateStore(leadership, self._blobs, state, self._node.verifier.is_revoked)
         job_count = self._node.config.retained_job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.
-        if list_expired_ids(store.state, job_count) and await self._space.is_disk_full(store.state):
+        if list_expired_ids(store.state, job_count) and await self._space.is_any_disk_full(store.state):
             await store.update_state(lambda state: expire_jobs(state, job_count))
         await Leader(self._node, leadership, store, self._blobs, self._registry, self._revocations).run(
             self._terms.set_leader

@@ -65,8 +65,10 @@ class Disk(Protocol):
 
     async def write_committed_record(self, record: Record) -> None: ...
 
-    async def write_probe(self) -> None:
-        """Make a small write durable, to learn whether the disk makes progress."""
+    async def write_probe(self) -> int:
+        """Make a small write durable, to learn whether the disk makes progress. Return its free bytes."""
+
+    async def list_blobs(self) -> set[str]: ...
 
     async def find_missing_blobs(self, digests: Collection[str]) -> set[str]:
         """Return the absent `digests`. The others are durable."""

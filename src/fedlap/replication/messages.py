@@ -79,7 +79,7 @@ class Query(Message, frozen=True, tag="query"):
 
     includes_record: bool = False
     blobs: tuple[Digest, ...] = ()
-    """Asks for `has_unreferenced_blob`."""
+    """Asks for `has_unreferenced_blob` and `unreferenced_blobs`."""
     is_stopping: bool = False
     """The sender is about to stop, so a leader excludes absent replicas at once."""
 
@@ -199,3 +199,7 @@ class ReplicaState(Message, frozen=True):
     """Changes with `incarnation`, and whenever a peer may have recovered from this replica's record."""
     is_commit_saved: bool = False
     """The replica has saved durably that its record is committed."""
+    unreferenced_blobs: tuple[Digest, ...] = ()
+    """Those of the Query's `blobs` that are not live. It is empty while an index blob is unread."""
+    free_bytes: Count | None = None
+    """On the replica's disk, at its latest probe."""

@@ -17,6 +17,7 @@ from fedlap.replication.messages import Accept, Query, ReplicaState, Resign
 from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
 from fedlap.replication.recovery import UNUSED_PROMISE, backfill_blobs, recover_replica
 from fedlap.replication.replica import Replica
+from fedlap.replication.superseded_blobs import release_superseded_blobs
 from fedlap.runtime.tasks import run_all, run_until_first_exit
 
 TICK_SECONDS = 0.1
@@ -54,6 +55,7 @@ class Participant:
     async def run(self) -> None:
         await self.replica.load_state()
         probes = [self._watch_disk(), self._watch_link()] if self._membership.peer_ids else []
+        probes.append(release_superseded_blobs(self.replica))
         probes += map(self._keep_connections, self._membership.peer_ids)
         try:
             await run_until_first_exit(self._watch_leader(), self._recover_and_campaign(), *probes)

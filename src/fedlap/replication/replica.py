@@ -63,12 +63,15 @@ class Replica:
         self.write_error: str | None = None
         """Of a promise or a record, until a later record is stored."""
         self.probe_error: str | None = None
+        self.free_bytes: int | None = None
         self.conflict: Conflict | None = None
         """Why recovery is halted."""
         self.start_id = secrets.token_hex(8)
         self.live_blobs = BlobGraph()
         self.missing_blobs: set[str] = set()
         """Live blobs that are absent from the disk."""
+        self.superseded_blobs: set[str] = set()
+        """A committed record after `record` does not reference these, so a full disk deletes them."""
         self.change_observers: list[Callable[[GraphChange], None]] = []
         self.leader_epoch: int | None = None
         self.successor_id: str | None = None
@@ -183,7 +186,8 @@ class Replica:
                     if is_committed or (is_stored and self._recovery_token in request.commit_tokens):
                         await self.confirm_commit(record)
                 case Prefetch(epoch, blobs):
-                    await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
+                    with self._note_write_error():
+                        await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
                 case Heartbeat(epoch, lineage_id, timeout_seconds, committed_index, has_progress):
                     # A recovering replica still learns which node leads, and refers callers to it.
                     if self.is_recovered:
@@ -207,6 +211,7 @@ class Replica:
         except OSError as error:
             raise UnavailableError(f"{self.membership.own_id} cannot write to its disk: {error}") from error
         lineage_id, committed = self.record.lineage.id, self.committed_record
+        unreferenced_blobs = tuple(digest for digest in queried_blobs if digest not in self.live_blobs)
         return ReplicaState(
             node_id=self.membership.own_id,
             incarnation=self._incarnation,
@@ -221,7 +226,9 @@ class Replica:
             cannot_download=self._is_leader_unreachable(),
             committed_position=(committed if committed.lineage.id == lineage_id else EMPTY_RECORD).position,
             salvaged_record=self.salvaged_record if includes_record else EMPTY_RECORD,
-            has_unreferenced_blob=any(digest not in self.live_blobs for digest in queried_blobs),
+            has_unreferenced_blob=bool(unreferenced_blobs),
+            unreferenced_blobs=() if self.live_blobs.unread_indexes else unreferenced_blobs,
+            free_bytes=self.free_bytes,
             unix_seconds=int(time.time()),
             disk_latency_seconds=max(self._recent_stalls),
             has_followed_leader=self.has_followed_leader,
@@ -284,11 +291,15 @@ class Replica:
 
     async def probe_disk(self) -> None:
         """Wait until all earlier disk operations, and one more write, have ended."""
+
+        async def write_probe() -> None:
+            self.free_bytes = await self._disk.write_probe()
+
         self._recent_stalls.append(0.0)
         try:
-            await self.run_exclusively(self._disk.write_probe)
+            await self.run_exclusively(write_probe)
         except OSError as error:
-            self.probe_error = error.strerror or str(error)
+            self.probe_error, self.free_bytes = error.strerror or str(error), 0
         else:
             self.probe_error = None
 
@@ -364,6 +375,8 @@ class Replica:
         deferred_blobs = self.missing_blobs & (
             self.fetcher.denied_blobs if is_recovery else self.missing_blobs
         )
+        # On a full disk the plan can fail, and an earlier record's blobs must not keep their space.
+        self.added_blobs = self.added_blobs - self.superseded_blobs
         change = await self._plan_change(record, source_id, deferred_blobs)
         self.added_blobs = change.added
         if change.added:
@@ -388,6 +401,7 @@ class Replica:
             self.observe_commit(record.lineage.id, (record.epoch, record.index - 1))
             self.record = record
             self.has_damaged_state = False
+            self.superseded_blobs = set()
             self.promised_epoch = max(self.promised_epoch, record.epoch)
             self._apply_change(change, missing_blobs)
 
@@ -397,6 +411,11 @@ class Replica:
         """Return the size in bytes of the local blobs that `record` adds to the current record."""
         added_blobs = [digest for digest in record.blobs if digest not in self.live_blobs]
         return await self._disk.measure_blobs(added_blobs) if added_blobs else 0
+
+    async def announce_added_blobs(self, record: Record) -> int:
+        """Set `added_blobs` ahead of `store_record`. Return their size in bytes."""
+        self.added_blobs = (await self._plan_change(record)).added
+        return await self._disk.measure_blobs(self.added_blobs)
 
     async def _plan_change(
         self, record: Record, source_id: str | None = None, deferred_blobs: Collection[str] = ()
@@ -417,7 +436,14 @@ class Replica:
                     if child not in visited_indexes and not self.live_blobs.has_links(child):
                         visited_indexes.add(child)
                         pending_indexes.append(child)
-        return self.live_blobs.plan_change(record.links, read_links) if visited_indexes else change
+        if visited_indexes:
+            change = self.live_blobs.plan_change(record.links, read_links)
+        if record is not self.record:
+            # They may be deleted, so a record that keeps them must obtain them like new ones.
+            change.added |= {
+                item for item in self.superseded_blobs if item in self.live_blobs
+            } - change.released
+        return change
 
     async def _find_missing_blobs(self, change: GraphChange) -> set[str]:
         """Check the disk only for blobs that `change` adds, or that were missing and stay live."""
@@ -427,7 +453,7 @@ class Replica:
 
     def _apply_change(self, change: GraphChange, missing_blobs: set[str]) -> None:
         self.live_blobs.apply_change(change)
-        self.missing_blobs = missing_blobs
+        self.missing_blobs = missing_blobs - self.superseded_blobs
         self._incoming_links = {}
         if self._prefetched_blobs:
             self._keep_prefetched_blobs(())
@@ -453,14 +479,24 @@ class Replica:
 
     def is_blob_needed(self, digest: str) -> bool:
         """Until recovery ends, the local record says nothing about which blobs are live."""
+        # A backup decodes `committed_record`, which may be one behind `record` for long.
+        if digest in self.added_blobs or digest in self.committed_record.indexes:
+            return True
+        if digest in self.superseded_blobs:
+            return False
         if self._prefetched_blobs.get(digest, 0.0) > asyncio.get_running_loop().time():
             return True
-        needed_sets = (self.live_blobs, self.added_blobs, self._incoming_links)
         is_graph_known = self.is_recovered and not self.live_blobs.unread_indexes
-        # A backup decodes `committed_record`, which may be one behind `record` for long.
-        return not is_graph_known or any(
-            digest in blobs for blobs in (*needed_sets, self.committed_record.indexes)
-        )
+        return not is_graph_known or digest in self.live_blobs or digest in self._incoming_links
+
+    async def list_deletable_blobs(self) -> list[str]:
+        """Return the stored blobs that may become superseded. Index blobs stay, for the next start."""
+        digests = await self._disk.list_blobs() - self.superseded_blobs
+        return sorted(digest for digest in digests if not self.live_blobs.has_links(digest))
+
+    def add_superseded_blobs(self, digests: Collection[str]) -> None:
+        self.superseded_blobs = self.superseded_blobs.union(digests)
+        self.missing_blobs = self.missing_blobs - self.superseded_blobs
 
     async def verify_blob(self, digest: str) -> None:
         """Hash the local copy of `digest`, and queue it for backfill if it is corrupt or absent."""

@@ -3,7 +3,7 @@
 import asyncio
 import contextvars
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -13,7 +13,12 @@ from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
 from fedlap.replication.shutdown import prepare_stop
 from fedlap.runtime.tasks import run_with_stop_hook
-from tests.replication.simulation.environment import DiskImage, SimulatedDisk, SimulatedNetwork
+from tests.replication.simulation.environment import (
+    DiskImage,
+    SimulatedDisk,
+    SimulatedNetwork,
+    list_live_blobs,
+)
 from tests.replication.simulation.virtual_loop import Process
 
 LOG_LENGTH = 5
@@ -114,9 +119,11 @@ class Machine:
 
         async def delete_released_blobs():
             nonlocal previous_blobs
-            for digest in previous_blobs:
-                if self.is_collecting_garbage and not replica.is_blob_needed(digest):
-                    self.image.blobs.pop(digest, None)
+            for digest in (*previous_blobs, *sorted(replica.superseded_blobs)):
+                if replica.is_blob_needed(digest) or not self.is_collecting_garbage:
+                    continue
+                if self.image.blobs.pop(digest, None) and digest in replica.superseded_blobs:
+                    self.cluster.check_superseded_blob(self.image, digest)
             previous_blobs = list(replica.live_blobs)
 
         while True:
@@ -140,6 +147,8 @@ class Cluster:
         """Every committed history by (epoch, length), which is the order of the commits."""
         self.known_commits = {}
         """By position: the payloads that a replica would have put into a backup."""
+        self.record_holders = defaultdict(set)
+        """By record: the machines that have ever stored it."""
         self.observe_reply = lambda machine, request: None
         self.observe_stage_change = lambda machine: None
         self.tolerated_count = replica_count // 2
@@ -213,6 +222,20 @@ class Cluster:
                 self.violations.append(f"position {record.position} was committed with two payloads")
         if not all(image.has_intact_blobs() for image in images):
             self.violations.append("a replica stored a record without its blobs")
+
+    def check_superseded_blob(self, image, digest):
+        """A record may lose a blob only to a later one that a majority of the disks has stored."""
+        self.event_counts["superseded_blob"] += 1
+        if digest in list_live_blobs(image.record.links):
+            if not any(
+                record.lineage.id == image.record.lineage.id
+                and record.position > image.record.position
+                and len(holders) > self.tolerated_count
+                and digest not in list_live_blobs(record.links)
+                for record, holders in self.record_holders.items()
+            ):
+                self.violations.append(f"blob {digest} was deleted although no commit has released it")
+            image.superseded_blobs |= {digest}
 
     def check_overwrite(self, image, new):
         old = image.record

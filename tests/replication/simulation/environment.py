@@ -5,7 +5,7 @@ import errno
 import math
 import os
 import zlib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from fedlap.protocol.errors import IntegrityError, NotFoundError, UnavailableError
 from fedlap.replication.environment import MIN_DISTANT_SECONDS, PeerStoppedError
@@ -32,12 +32,15 @@ class DiskImage:
     blobs: dict[str, bool] = field(default_factory=dict)
     """Maps a digest to whether the copy is intact."""
     committed_record: Record = EMPTY_RECORD
+    superseded_blobs: frozenset[str] = frozenset()
+    """Deleted blobs of `record`, for each of which the cluster had a later commit without it."""
 
     def copy(self):
-        return DiskImage(self.promised_epoch, self.record, dict(self.blobs), self.committed_record)
+        return replace(self, blobs=dict(self.blobs))
 
     def has_intact_blobs(self):
-        return all(self.blobs.get(digest) for digest in list_live_blobs(self.record.links))
+        live_blobs = set(list_live_blobs(self.record.links)) - self.superseded_blobs
+        return all(self.blobs.get(digest) for digest in live_blobs)
 
 
 class SimulatedDisk:
@@ -72,7 +75,8 @@ class SimulatedDisk:
 
         def replace_record(image):
             self._cluster.check_overwrite(image, record)
-            image.record = record
+            image.record, image.superseded_blobs = record, frozenset()
+            self._cluster.record_holders[record].add(self._machine)
             if (committed := self._machine.participant.replica.committed_record) != EMPTY_RECORD:
                 image.committed_record = committed
 

@@ -5,7 +5,7 @@ import textwrap
 from contextlib import contextmanager
 from typing import NamedTuple
 
-from fedlap.replication import exclusion, lineage, participant, recovery
+from fedlap.replication import exclusion, lineage, participant, recovery, superseded_blobs
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import BlobGraph
@@ -100,6 +100,21 @@ EXCLUSION_MUTATIONS = {
         Leadership, "_collect_majority", "self._record.exclusion.node_ids", "()"
     ),
     "own_stage_suffices": Mutation(exclusion, "do_members_agree", "reply.exclusion == exclusion", "True"),
+}
+
+DELETION_MUTATIONS = {
+    "uncommitted_record_supersedes": Mutation(
+        superseded_blobs, "is_superseded", "reply.committed_position == reply.position", "True"
+    ),
+    "earlier_record_supersedes": Mutation(
+        superseded_blobs, "is_superseded", "reply.position > replica.record.position", "True"
+    ),
+    "other_lineage_supersedes": Mutation(
+        superseded_blobs, "is_superseded", "reply.lineage_id == replica.record.lineage.id", "True"
+    ),
+    "superseded_blob_counts_as_stored": Mutation(
+        Replica, "_plan_change", "record is not self.record", "False"
+    ),
 }
 
 LINEAGE_MUTATIONS = {

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import shutil
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
@@ -88,10 +89,25 @@ class DiskSpace:
         self.routes = [web.post(SPACE_PATH, self._handle_request)]
 
     async def require_cluster_space(
-        self, state: ServiceState, job: JobDescriptor, blob_sizes: dict[str, int]
+        self,
+        state: ServiceState,
+        job: JobDescriptor,
+        blob_sizes: dict[str, int],
+        surplus_jobs: Collection[JobRecord] = (),
     ) -> None:
-        """Raise ConflictError unless the coordinators that answer can store the blobs and then run `job`."""
-        config, request = self._node.config, SpaceRequest(blob_sizes)
+        """Raise ConflictError unless the coordinators that answer can store the blobs and then run `job`.
+
+        The space of `surplus_jobs` counts as free.
+        """
+        surplus_bytes = await asyncio.to_thread(self._measure_surplus, state, surplus_jobs, blob_sizes)
+        replies = {
+            node_id: replace(reply, free_bytes=reply.free_bytes + surplus_bytes)
+            for node_id, reply in (await self._query_coordinators(SpaceRequest(blob_sizes))).items()
+        }
+        await self._require_space(replies, state, estimate_working_bytes(job, {}))
+
+    async def _query_coordinators(self, request: SpaceRequest) -> dict[str, SpaceReply]:
+        config = self._node.config
         replies = {config.node_id: await asyncio.to_thread(self._measure_space, request)}
 
         async def ask_peer(node_id: str, url: str) -> None:
@@ -101,16 +117,29 @@ class DiskSpace:
                 )
 
         await asyncio.gather(*(ask_peer(peer.node_id, peer.url) for peer in config.other_coordinators))
-        await self._require_space(replies, state, estimate_working_bytes(job, {}))
+        return replies
+
+    def _measure_surplus(
+        self, state: ServiceState, surplus_jobs: Collection[JobRecord], kept_digests: Collection[str]
+    ) -> int:
+        """Return the size in bytes of the blobs that only `surplus_jobs` reference."""
+        surplus_ids, size_bytes = {job.job_id for job in surplus_jobs}, 0
+        if digests := {digest for job in surplus_jobs for digest in job.permanent_blobs}:
+            kept_jobs = (job for job in state.jobs if job.job_id not in surplus_ids)
+            for digest in digests.difference(kept_digests, *(job.permanent_blobs for job in kept_jobs)):
+                with contextlib.suppress(OSError):
+                    size_bytes += self._blobs.store.get_path(digest).stat().st_size
+        return size_bytes
 
     async def require_local_space(self, state: ServiceState, size_bytes: int) -> None:
         """Raise ConflictError unless this coordinator can write `size_bytes`."""
         reply = SpaceReply(await asyncio.to_thread(self._measure_free_bytes), size_bytes)
         await self._require_space({self._node.config.node_id: reply}, state, 0)
 
-    async def is_disk_full(self, state: ServiceState) -> bool:
+    async def is_any_disk_full(self, state: ServiceState) -> bool:
         reserve_bytes = await self._compute_reserve(state, _RESERVED_PATCH_COUNT)
-        return await asyncio.to_thread(self._measure_free_bytes) < reserve_bytes
+        replies = await self._query_coordinators(SpaceRequest({}))
+        return any(reply.free_bytes < reserve_bytes for reply in replies.values())
 
     async def _require_space(
         self, replies: Mapping[str, SpaceReply], state: ServiceState, working_bytes: int

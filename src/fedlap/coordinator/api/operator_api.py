@@ -18,9 +18,10 @@ from fedlap.coordinator.api.planning_inputs import (
     fetch_policy,
     require_fleet_sample,
 )
+from fedlap.coordinator.api.retention import Retention
 from fedlap.coordinator.api.signatures import ExportSigner
 from fedlap.coordinator.api.staging import BlobStaging
-from fedlap.coordinator.api.submission import Retention, Submission, derive_job_id
+from fedlap.coordinator.api.submission import Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.audit_log import add_targets
 from fedlap.coordinator.state.local_blobs import LocalBlobs
@@ -98,7 +99,7 @@ class OperatorApi:
         message = await _read_submission(request, leader)
         if message.model is not None and get_identity(request).role not in _JOB_ROLES:
             raise ForbiddenError("only a submitter or an operator can check the submission of a model")
-        job = await Submission(message, leader, self._space).check_job()
+        job = await Submission(message, leader, self._space).check_job(self._retention)
         return create_response(
             api.SubmissionCheck(job.planned_descriptor if job and not message.model else None)
         )
@@ -189,8 +190,18 @@ class OperatorApi:
                 f"a blob needs a Content-Length of at most {api.MAX_BLOB_SIZE_BYTES} bytes"
             )
         subject = get_identity(request).subject
-        await self._staging.stage_blob(subject, digest, size_bytes, request.content, leader.store.state)
+        await self._free_local_space(leader, request, size_bytes)
+        with self._retention.report_deletions(subject):
+            await self._staging.stage_blob(subject, digest, size_bytes, request.content, leader.store.state)
         return create_response()
+
+    async def _free_local_space(self, leader: Leader, request: web.Request, size_bytes: int) -> None:
+        await self._retention.free_space(
+            leader.store,
+            _get_actor(request),
+            "training",
+            lambda: self._space.require_local_space(leader.store.state, size_bytes),
+        )
 
     async def _stage_segment(self, request: web.Request) -> web.Response:
         leader, digest = await self._confirm_leader(), request.match_info["digest"]
@@ -202,12 +213,14 @@ class OperatorApi:
         async with asyncio.timeout(api.compute_staging_timeout(api.MAX_SEGMENT_SIZE_BYTES)):
             data = await read_limited(request.content, max_size_bytes)
         subject = get_identity(request).subject
+        await self._free_local_space(leader, request, segment.size_bytes - segment.offset)
         # A caller that disconnects must not discard the earlier segments.
         task = asyncio.create_task(
             self._staging.stage_segment(subject, digest, segment, data, leader.store.state)
         )
         task.add_done_callback(lambda _: task.cancelled() or task.exception())
-        return create_response(api.StagedSize(await asyncio.shield(task)))
+        with self._retention.report_deletions(subject):
+            return create_response(api.StagedSize(await asyncio.shield(task)))
 
     async def _send_blob(self, request: web.Request) -> web.StreamResponse:
         blobs, digest = self._require_leader().blobs, request.match_info["digest"]

@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,6 +19,7 @@ from fedlap.coordinator.api.planning_inputs import (
     plan_admission,
     require_fleet_sample,
 )
+from fedlap.coordinator.api.retention import Retention
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.key_registration import register_job
 from fedlap.coordinator.leader import Leader
@@ -56,21 +57,6 @@ class _CheckedJob:
         return dict(list_blob_sizes(self.model)) | {digest: block.size_bytes for digest, block in pairs}
 
 
-@dataclass
-class Retention:
-    job_count: int | None
-    pending_submissions: list[JobSubmission] = field(default_factory=list)
-
-    def list_named_ids(self) -> set[str]:
-        """Return the ids of the jobs that the submissions in progress name."""
-        return {
-            name.partition("@")[0]
-            for item in self.pending_submissions
-            for name in (item.origin and item.origin.job_id, item.spec.baseline, item.spec.candidate)
-            if name
-        }
-
-
 def _derive_account(store: StateStore, idempotency_key: str) -> str:
     return f"job-{compute_digest(encode_message((store.state.cluster_id, idempotency_key)))[:16]}"
 
@@ -99,7 +85,7 @@ class Submission:
         self._blobs = leader.blobs
         self._space = space
 
-    async def check_job(self) -> _CheckedJob | None:
+    async def check_job(self, retention: Retention) -> _CheckedJob | None:
         """Make every check that needs no staged blob. Return None if the job exists."""
         async with self._leader.submission_lock:
             if await self._is_repeated():
@@ -120,7 +106,10 @@ class Submission:
             descriptor = replace(descriptor, comparison=create_comparison(*sources[0], *sources[1]))
         planned = (await self._plan_job(descriptor)).job
         job = _CheckedJob(descriptor, planned, model, sources)
-        await self._space.require_cluster_space(self._store.state, planned, job.list_blob_sizes())
+        state, blob_sizes = self._store.state, job.list_blob_sizes()
+        with retention.track_submission(message):
+            surplus_jobs = retention.list_surplus_jobs(state, message.spec.kind)
+        await self._space.require_cluster_space(state, planned, blob_sizes, surplus_jobs)
         return job
 
     def _resolve_origin(self) -> str | None:
@@ -142,18 +131,23 @@ class Submission:
         return chain, int(version or chain.latest_version)
 
     async def submit_job(self, staging: BlobStaging, actor: Actor, retention: Retention) -> None:
-        retention.pending_submissions.append(self._message)
-        try:
-            with hold_pins():
-                await self._create_job(staging, actor, retention)
-        finally:
-            retention.pending_submissions.remove(self._message)
+        with (
+            retention.track_submission(self._message),
+            retention.report_deletions(actor.subject),
+            hold_pins(),
+        ):
+            await self._create_job(staging, actor, retention)
 
     async def _create_job(self, staging: BlobStaging, actor: Actor, retention: Retention) -> None:
-        if (job := await self.check_job()) is None:
+        if (job := await self.check_job(retention)) is None:
             return
         digests = job.list_blob_sizes()
+
+        async def require_space() -> None:
+            await self._space.require_cluster_space(self._store.state, job.planned_descriptor, digests)
+
         with staging.hold_blobs(actor.subject, digests):
+            await retention.free_space(self._store, actor, self._message.spec.kind, require_space)
             await self._store_model(job)
             # The grid never changes, so it is computed from bytes that are hashed after their read.
             descriptor = await asyncio.to_thread(
@@ -164,7 +158,7 @@ class Submission:
                 ),
             )
             async with self._space.replication_lock:
-                await self._space.require_cluster_space(self._store.state, job.planned_descriptor, digests)
+                await require_space()
                 await self._store.prefetch_blobs(digests)
             # A caller that disconnects must not leave a key without its job.
             task = asyncio.create_task(self._record_job(descriptor, job.model, actor, retention))
@@ -272,9 +266,11 @@ class Submission:
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
                 permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model)), *baseline_blocks]),
             )
+            job = replace(job, expired_job_ids=retention.unreported_ids.get(actor.subject, ()))
             await store.update_state(
                 lambda state: add_job(state, job, retention.job_count, retention.list_named_ids()), actor
             )
+            retention.unreported_ids.pop(actor.subject, None)
 
 
 def _check_layout(model: ImportedModel) -> None:

@@ -247,7 +247,7 @@ def add_job(
         if job.spec.kind in ("training", state.get_job(job_id).spec.kind)
     )
     kept_jobs = (item for item in state.jobs if item.job_id not in expired_ids)
-    return replace(state, jobs=(*kept_jobs, replace(job, expired_job_ids=expired_ids)))
+    return replace(state, jobs=(*kept_jobs, replace(job, expired_job_ids=job.expired_job_ids + expired_ids)))
 
 
 def expire_jobs(state: ServiceState, retained_job_count: int | None) -> ServiceState:

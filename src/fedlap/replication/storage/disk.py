@@ -103,8 +103,8 @@ class FileDisk:
     async def write_committed_record(self, record: Record) -> None:
         await asyncio.to_thread(self.own_directory.write_record, record, state_files.COMMITTED_FILE_NAME)
 
-    async def write_probe(self) -> None:
-        def write_and_sync() -> None:
+    async def write_probe(self) -> int:
+        def write_and_sync() -> int:
             self.own_directory.require_ownership()
             # In place, so that the probe needs no free space.
             descriptor = os.open(self._directory / _PROBE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
@@ -116,10 +116,14 @@ class FileDisk:
             finally:
                 os.close(descriptor)
             # An idle replica writes no record that would reveal a full disk.
-            if shutil.disk_usage(self._directory).free < _MIN_FREE_BYTES:
+            if (free_bytes := shutil.disk_usage(self._directory).free) < _MIN_FREE_BYTES:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            return free_bytes
 
-        await self._run_blocking(write_and_sync)
+        return await self._run_blocking(write_and_sync)
+
+    async def list_blobs(self) -> set[str]:
+        return await asyncio.to_thread(self._blobs.list_digests)
 
     async def repair_state(self, promised_epoch: int, record: Record) -> None:
         """Rewrite the files that no longer hold these values, and recreate a deleted directory of blobs."""

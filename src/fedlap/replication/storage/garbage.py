@@ -64,12 +64,15 @@ class GarbageCollector:
             if any(scope.is_open for scope in scopes)
         }
         added_blobs, self._added_blobs = self._added_blobs, []
-        candidates = {*self._blobs.write_times.copy(), *self._released_times}
+        superseded_blobs = set(filter(self._blobs.is_owned, self._replica.superseded_blobs))
+        released_blobs = superseded_blobs.union(self._released_times)
+        candidates = released_blobs.union(self._blobs.write_times.copy())
         if added_blobs:
             await asyncio.to_thread(self._adopt_blobs, added_blobs)
         expired_blobs = sorted(filter(self._is_expired, candidates))
-        if self._released_times and await self._is_copy_running():
-            expired_blobs = [digest for digest in expired_blobs if digest not in self._released_times]
+        if (released_blobs or self._released_times) and await self._is_copy_running():
+            released_blobs.update(self._released_times, self._replica.superseded_blobs)
+            expired_blobs = [digest for digest in expired_blobs if digest not in released_blobs]
         for digest in expired_blobs:
             try:
                 await self._delete_blob(digest)
@@ -111,10 +114,10 @@ class GarbageCollector:
 
     def _is_expired(self, digest: str) -> bool:
         deadline = max(time.monotonic() - GRACE_SECONDS, self._released_times.get(digest, -math.inf))
-        return (
+        if digest in self._pin_expiry_times or digest in self._pin_scopes:
+            return False
+        return digest in self._replica.superseded_blobs or (
             digest not in self._replica.live_blobs
-            and digest not in self._pin_expiry_times
-            and digest not in self._pin_scopes
             and self._blobs.write_times.get(digest, -math.inf) < deadline
         )
 
