@@ -309,6 +309,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [B3: one full disk blocked all later backups](r6-B3-full-backup-disk.md)
 - [B3: the backup of a cut-off coordinator succeeded with an old version](r6-B3-unconfirmed-backup.md)
 - [B4: an export replaced another, and a killed `apply` could not be repeated](r6-B4-export-publication.md)
+- [B4: every command overwrote a certificate and key that the operator had supplied for the issuer](r6-B4-issuer-certificate.md)
 - [B5: an interrupted evaluation kept spending budget](r6-B5-interrupted-evaluation.md)
 - [B5: a suspended client paid for two whole updates of a few steps](r6-B5-suspended-client.md)
 - [B5: `eval` passed chats whose `created_at` made every client skip them](r6-B5-unusable-created-at.md)
@@ -318,10 +319,20 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [B7: a merge counted a dead leader's uncommitted release as a branch](r6-B7-uncommitted-release-as-branch.md)
 - [C1: a confirmed `issuer revoke` was lost with one disk, or by the move to a new cluster](r6-C1-lost-device-revocation.md)
 - [C2: `issuer revoke` succeeded, and the device kept training or kept its costs](r6-C2-incomplete-device-revocation.md)
+- [C3: a revoked viewer read the issuer's status and metrics](r6-C3-issuer-viewer.md)
+- [C3: a revoked operator's open request changed the cluster and returned the rotated CDN key](r6-C3-open-request.md)
+- [C3: a cut-off aggregator accepted new signatures of a rotated CDN key](r6-C3-rotated-cdn-key.md)
 - [C4: a revocation had no effect or the wrong one, and an empty grant was accepted](r6-C4-ineffective-revocations.md)
+- [C5: a submitter had any file signed, and `verify` called it trusted (K18)](r6-C5-signed-any-file.md)
 - [C6: one token's delayed requests exhausted a server's memory](r6-C6-delayed-requests.md)
 - [C6: slow downloads filled an aggregator's disk](r6-C6-pinned-downloads.md)
+- [C7: an audit entry that a successor committed was in no coordinator's log](r6-C7-entry-not-logged.md)
+- [C7: the audit log named only the first and the last entry of a long revocation](r6-C7-long-revocation.md)
+- [C7: a signed directory export and `key-holder revoke` left no audit entry](r6-C7-unrecorded-actions.md)
+- [C8: the issuer exceeded its hourly cap, and a device with a profile counted twice](r6-C8-device-counts.md)
+- [C8: enrolled devices were locked out by a rotation, or by their renewed certificate](r6-C8-locked-out-devices.md)
 - [C8: all phones with Android's default certificate subject enrolled as one client](r6-C8-shared-device-id.md)
+- [C8: `issuer trust` accepted roots and keys whose devices could never enrol](r6-C8-trusted-attesters.md)
 - [D1: signed statements of epsilon were false](r6-D1-false-statements-of-epsilon.md)
 - [D2: a wrong clock gave chats a second budget](r6-D2-wrong-clock-second-budget.md)
 - [D3: a running JavaScript client kept its previous policy, and went on sending plain updates](r6-D3-javascript-keeps-previous-policy.md)
@@ -333,6 +344,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [E1: two jobs were admitted on one budget](r6-E1-one-budget-for-two-jobs.md)
 - [E2: `budget show` was wrong, and affordable jobs were refused](r6-E2-budget-show.md)
 - [E3: a plan took missing data for none](r6-E3-missing-data-in-plans.md)
+- [F4: `eval` and Jinja tokenised unlike the compiled template, and no small client could train a Qwen2 GGUF file](r6-F4-two-tokenizers.md)
+- [F5: a GGUF file was trained on other tokens, prompts or logits than llama.cpp uses](r6-F5-gguf-unlike-llama-cpp.md)
+- [F6: excluded text and escaped special tokens were trained, and a zero-filled first record hid all chats](r6-F6-excluded-text-and-escapes.md)
 - [G1: a withdrawal just before round 1 crashed the job's runner](r6-G1-withdrawal-before-round-one.md)
 - [G4: a continuation's downloads deadlocked an aggregator's builds](r6-G4-build-deadlock.md)
 - [G4: an aggregator forgot ended jobs that clients still needed](r6-G4-ended-jobs.md)
@@ -340,9 +354,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [G4: a restarted aggregator told a job's members that they were not invited](r6-G4-loading-job.md)
 - [G5: `cluster drain` returned too early or never](r6-G5-drain.md)
 - [G5: spool quotas assumed that every job uploads](r6-G5-spool-quotas.md)
+- [G8: a deposed leader answered the policy and eligible-clients requests](r6-G8-deposed-leader-policy.md)
 - [G9: a custom trainer's stale cancel event ended its client, and a hung call kept it from stopping](r6-G9-custom-trainer-ends-or-hangs-client.md)
 - [G9: an evaluation ended the clients of a running job](r6-G9-evaluation-ends-clients.md)
 - [G10: permitted releases of msgspec corrupted memory](r6-G10-msgspec-corrupts-memory.md)
+- [H1: printed steps omitted the issuer, and `upgrade --check` the cancellation of jobs](r6-H1-steps-omit-issuer.md)
 - [H2, H7, H8: the funnel showed departed clients as counted, and blamed clients for an outage](r6-H2-funnel.md)
 - [H5: the dashboard showed budgets from before a submission](r6-H5-old-budgets.md)
 - [K2: a single key holder confirmed a revocation that only its disk had](r6-K2-single-key-holder-revocation.md)
@@ -350,10 +366,15 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [K17: a replaced machine stays admitted if a wrong clock gave it the later serial](r6-K17-later-serial.md)
 - [K19: an export without its provenance file passed as a pretrained model](r6-K19-export-without-provenance.md)
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
+- [new: one flipped bit in issued_profile.json ended a client at every start](r6-new-corrupt-issued-profile.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
+- [new: the signing certificate expired without an alert, and exports then failed `verify`](r6-new-expired-signing-certificate.md)
 - [`clients_failing` divided by the whole fleet](r6-new-failing-share.md)
 - [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
+- [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
+- [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
+- [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)

@@ -12,5 +12,6 @@ I considered keeping the released blobs for as long as any foreign file exists. 
 
 **Tests.** `test_released_blob_is_kept_although_a_running_copy_has_skipped_it` in `tests/replication/test_replaced_directory.py`, and the expected failure for a paused copy.
 `test_unreadable_blob_outlives_a_truncated_copy_and_yields_to_a_complete_one` in `tests/replication/test_damaged_blobs.py`, where one test now waits for the recheck that it had assumed.
+The read error of `test_job_continues_after_a_transient_read_error` now follows the file to its second name.
 
 **Cost.** One listing of the blob directory, in a thread, per collection that has a released blob.

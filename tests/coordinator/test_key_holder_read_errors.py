@@ -35,7 +35,7 @@ async def run_job_without_key_holder(directory):
 
 async def test_job_continues_after_a_transient_read_error(tmp_path, monkeypatch):
     def open_or_fail(path, *arguments, **options):
-        if path.parent == blob_path.parent and path.name.endswith(blob_path.name) and path.exists():
+        if path.parent == blob_path.parent and blob_path.name in path.name and path.exists():
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         return original_open(path, *arguments, **options)
 

@@ -12,6 +12,7 @@ from fedlap.aggregator.seal.tree import choose_children
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.coordinator.links.verdict import LEADER_ID, divide_remote_sample
 from fedlap.protocol.seal_messages import PARTIAL_SUM_PATH, REDUCE_PATH
+from fedlap.replication.leadership import Leadership
 from fedlap.transport.http_client import HttpClient
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
@@ -215,3 +216,19 @@ def test_a_probe_sends_one_sample_between_two_sites(node_count):
     sites = {LEADER_ID: "a"} | {f"{site}{index}": site for site in "ab" for index in range(node_count)}
     samples = [divide_remote_sample(sites, node_id, 2200) for node_id, site in sites.items() if site == "a"]
     assert sum(sum(sizes.values()) for sizes in samples) == 2200
+
+
+def test_leaders_of_the_farthest_permitted_sites_never_resign(monkeypatch):
+    async def record_resignation(leadership, cause, *arguments):
+        causes.append(cause.code)
+        await resign(leadership, cause, *arguments)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+
+    causes, resign = [], Leadership.resign
+    monkeypatch.setattr(Leadership, "resign", record_resignation)
+    settings = dataclasses.replace(SETTINGS, aggregator_count=3, site_round_trip_seconds=0.5)
+    assert run_simulation(run_schedule, settings=settings).checker.violations == []
+    assert causes == []

@@ -141,7 +141,12 @@ class Participant:
         while True:
             await asyncio.sleep(LINK_PROBE_SECONDS if replica.unreachable_epoch is None else TICK_SECONDS)
             epoch, leader_id = replica.leader_epoch, self._get_remote_leader_id()
-            timeout_seconds = max(LINK_PROBE_SECONDS, replica.leader_timeout_seconds)
+            # A new connection takes four round trips.
+            round_trip_seconds = max(
+                map(replica.network.get_round_trip_seconds, self._membership.peer_ids), default=0.0
+            )
+            connection_seconds = 5 * min(round_trip_seconds, LINK_PROBE_SECONDS)
+            timeout_seconds = max(LINK_PROBE_SECONDS, replica.leader_timeout_seconds, connection_seconds)
             timeout_seconds *= replica.lateness.timeout_factor
             has_failed = leader_id is not None and not await try_request(
                 replica.network, leader_id, Query(), timeout_seconds
