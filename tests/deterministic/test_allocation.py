@@ -1,0 +1,233 @@
+"""A job that would commit alone commits in a bounded time, whatever state the other jobs are in."""
+
+import asyncio
+import math
+import random
+from dataclasses import replace
+
+import pytest
+
+from fedlap.coordinator.job_runner import JobRunner
+from fedlap.coordinator.state.store import StateStore
+from fedlap.protocol.eligibility import AttributeRange
+from tests.deterministic.clients import VirtualTimeLearner
+from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
+from tests.deterministic.test_concurrent_jobs import OTHER_ID, ignore_planted_errors
+from tests.deterministic.test_slowness import saturate_links
+from tests.support import trainer
+
+SETTINGS = Settings(rounds=3, train_seconds=4.0, client_count=4, aggregator_count=1)
+XFAIL = pytest.mark.xfail(strict=True, reason="A job that cannot commit keeps or takes clients.")
+FAULTS = ("load_error", "hung_load", "hung_round")
+
+
+@pytest.fixture
+def client_faults(monkeypatch):
+    """Return a dict from (client index, job id) to one of FAULTS, which the clients then have."""
+    faults, job_ids = {}, {}
+
+    async def load_model(learner, job, *arguments, load_model=VirtualTimeLearner.load_model):
+        job_ids[learner] = job.job_id
+        match faults.get((learner._settings.index, job.job_id)):
+            case "load_error":
+                raise ValueError("planted")
+            case "hung_load":
+                await asyncio.Event().wait()
+        return await load_model(learner, job, *arguments)
+
+    async def train_round(learner, plan, train_round=VirtualTimeLearner.train_round):
+        if faults.get((learner._settings.index, job_ids[learner])) == "hung_round":
+            await asyncio.Event().wait()
+        return await train_round(learner, plan)
+
+    monkeypatch.setattr(VirtualTimeLearner, "load_model", load_model)
+    monkeypatch.setattr(VirtualTimeLearner, "train_round", train_round)
+    ignore_planted_errors(monkeypatch)
+    return faults
+
+
+@pytest.fixture
+def withdrawals(monkeypatch):
+    """Return the list of the (job id, client id) that the allocator withdraws."""
+
+    def withdraw_client(runner, client_id, withdraw_client=JobRunner.withdraw_client):
+        entries.append((runner.job_id, client_id))
+        withdraw_client(runner, client_id)
+
+    entries = []
+    monkeypatch.setattr(JobRunner, "withdraw_client", withdraw_client)
+    return entries
+
+
+def run_checked_simulation(run_schedule, seed=0, **settings):
+    cluster = run_simulation(run_schedule, seed, replace(SETTINGS, **settings))
+    assert not cluster.checker.violations, "\n".join(cluster.log_lines[-20:])
+
+
+@pytest.mark.parametrize("seed", [pytest.param(i, marks=[XFAIL] * (i in (1, 4, 5, 9))) for i in range(12)])
+def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_faults):
+    """Clients 0 to 3 are reliable in the viable jobs. The checker reports a client that is in two jobs."""
+    generator, client_count = random.Random(seed), 8
+    kinds = ["viable", *generator.choices(["viable", "too_large", "refused_values", *FAULTS], k=3)]
+    generator.shuffle(kinds)
+
+    async def restart_client_repeatedly(cluster, host):
+        while True:
+            await asyncio.sleep(generator.uniform(10, 120))
+            await cluster.kill_host(host)
+            await asyncio.sleep(generator.uniform(1, 120))
+            host.start_process()
+
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_clients()
+        hosts = cluster.list_hosts("client")[4:]
+        tasks = [asyncio.create_task(restart_client_repeatedly(cluster, host)) for host in hosts]
+        for job_index, kind in enumerate(kinds):
+            job_id = f"{kind.replace('_', '-')}-{job_index}"
+            for index in range(client_count):
+                fault = generator.choice([None, *FAULTS]) if index >= 4 else None
+                client_faults[index, job_id] = kind if kind in FAULTS else fault
+            min_updates = client_count + 1 if kind == "too_large" else generator.randint(2, 4)
+            await cluster.start_concurrent_job(
+                job_id,
+                priority=generator.choice([0.01, 1, 100]),
+                min_updates=min_updates,
+                clients_per_round=min_updates + generator.randint(0, 4),
+                **{"max_update_rms": 1e-6} if kind == "refused_values" else {},
+            )
+            await asyncio.sleep(generator.uniform(0, 20))
+        end_time = asyncio.get_running_loop().time() + 600
+        for job_id in (key for key in cluster.job_ids if key.startswith("viable")):
+            await cluster.wait_for_version(3, end_time - asyncio.get_running_loop().time(), job_id)
+        for task in tasks:
+            task.cancel()
+
+    run_checked_simulation(run_schedule, seed, client_count=client_count)
+
+
+@pytest.mark.parametrize("cause", ["key_holders", "refused_values", "hung_round", "hung_load"])
+@XFAIL
+def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        fields = {"secure_aggregation": False, "update_rms": None}
+        stalled_fields = fields | {"max_update_rms": 1e-6} if cause == "refused_values" else {}
+        await cluster.start_job(rounds=1000, priority=100, min_updates=3, **stalled_fields)
+        await cluster.start_clients()
+        await asyncio.sleep(15)
+        await cluster.start_concurrent_job(OTHER_ID, min_updates=3, **fields)
+        for host in cluster.list_hosts("key-holder") if cause == "key_holders" else ():
+            await cluster.kill_host(host)
+        await cluster.wait_for_version(3, 90, OTHER_ID)
+
+    client_faults |= {(0, JOB_ID): cause, (1, JOB_ID): cause}
+    run_checked_simulation(run_schedule, is_masked=True)
+
+
+@XFAIL
+def test_a_blocked_job_takes_its_clients_back_after_the_outage():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, priority=100, min_updates=3)
+        await cluster.start_clients()
+        await cluster.wait_for_version(1)
+        await cluster.start_concurrent_job(
+            OTHER_ID, rounds=1000, min_updates=3, secure_aggregation=False, update_rms=None
+        )
+        for host in cluster.list_hosts("key-holder"):
+            await cluster.kill_host(host)
+        await cluster.wait_for_version(50, 300, OTHER_ID)
+        assert (await cluster.get_status(OTHER_ID)).reason_code != "no_key_holder"
+        for host in cluster.list_hosts("key-holder"):
+            host.start_process()
+        await cluster.wait_for_version(cluster.checker.get_announced_version() + 3, 90)
+
+    run_checked_simulation(run_schedule, is_masked=True)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@XFAIL
+def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fault, client_faults):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, priority=0.01, eligibility={"index": AttributeRange(max=3)})
+        await cluster.start_clients()
+        await cluster.wait_for_version(1)
+        await cluster.start_concurrent_job(OTHER_ID, priority=100, min_updates=3)
+        await cluster.wait_for_version(3, 180, OTHER_ID)
+
+    client_faults |= {(index, OTHER_ID): fault for index in range(4, 8)}
+    run_checked_simulation(run_schedule, client_count=8)
+
+
+@XFAIL
+def test_dead_clients_do_not_make_a_job_feasible(withdrawals):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, min_updates=2)
+        await cluster.start_clients()
+        await cluster.wait_for_version(2)
+        await cluster.kill_host(cluster.list_hosts("client")[0])
+        await cluster.start_concurrent_job(OTHER_ID, priority=2, min_updates=4)
+        await cluster.wait_for_version(20, 120)
+
+    run_checked_simulation(run_schedule)
+    assert not withdrawals
+
+
+@XFAIL
+def test_a_client_that_moves_while_its_cohort_is_recorded_serves_one_job(monkeypatch, withdrawals):
+    async def delay_first_cohort(store, job_id, transition, update_job=StateStore.update_job):
+        while job_id == JOB_ID and not withdrawals:
+            await asyncio.sleep(0.1)
+        return await update_job(store, job_id, transition)
+
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job()
+        await cluster.start_clients()
+        await asyncio.sleep(5)
+        await cluster.start_concurrent_job(OTHER_ID, priority=10, min_updates=4)
+        await cluster.wait_for_version(3, 60, OTHER_ID)
+
+    monkeypatch.setattr(StateStore, "update_job", delay_first_cohort)
+    run_checked_simulation(run_schedule)
+
+
+@pytest.mark.parametrize(
+    ("block_count", "bytes_per_second", "train_seconds"),
+    [
+        pytest.param(2, math.inf, 150.0, id="round"),
+        pytest.param(16, 1000, 4.0, id="download of small blobs"),
+        pytest.param(
+            2,
+            1000,
+            4.0,
+            id="download of large blobs",
+            marks=pytest.mark.xfail(strict=True, reason="A client's loading_bytes omits partial downloads."),
+        ),
+    ],
+)
+def test_a_slow_job_that_moves_keeps_its_clients(
+    block_count, bytes_per_second, train_seconds, monkeypatch, withdrawals
+):
+    def create_model(blobs, _, parameter_count, create_tiny_model=trainer.create_tiny_model):
+        return create_tiny_model(blobs, block_count, parameter_count)
+
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(priority=2, min_updates=4)
+        await cluster.start_clients()
+        saturate_links(cluster.list_hosts("client"), bytes_per_second)
+        await asyncio.sleep(2)
+        await cluster.start_concurrent_job(OTHER_ID, min_updates=4)
+        while not (withdrawals or (await cluster.get_status()).open_rounds):
+            await asyncio.sleep(1)
+        saturate_links(cluster.list_hosts("client"), math.inf)
+        await cluster.wait_until(lambda: withdrawals or cluster.checker.get_announced_version() > 0, 1000)
+        assert not withdrawals and cluster.checker.get_announced_version() == 1
+        assert asyncio.get_running_loop().time() > 90
+
+    monkeypatch.setattr(trainer, "create_tiny_model", create_model)
+    run_checked_simulation(run_schedule, train_seconds=train_seconds, parameter_count=2**16 // block_count)
