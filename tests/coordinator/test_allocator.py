@@ -3,11 +3,13 @@
 import math
 import random
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
 from fedlap.coordinator.allocator import ClientAllocator, JobDemand
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.stall_detector import JobActivity
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
 
@@ -15,18 +17,26 @@ GERMAN = {"locale": "de-DE"}
 
 
 class GreedyJob:
-    def __init__(self, demand):
+    def __init__(self, demand, can_commit):
+        self.can_commit = can_commit
         self.demand, self.clients, self.member_ids = demand, {}, set()
         self.withdrawn_ids, self.reports = [], []
 
     def get_demand(self):
+        """Each call commits a version, if the job has its minimum."""
+        activity = self.demand.activity
+        if self.can_commit and len(self.clients) >= self.demand.min_count:
+            activity = replace(activity, latest_version=activity.latest_version + 1)
+        self.demand = replace(self.demand, activity=activity)
         return self.demand
 
     def record_reports(self, reports):
         self.reports += reports
         for report in reports:
             if report.check_in.is_available and len(self.clients) < self.demand.cohort_size:
-                self.clients[report.client_id] = InvitedClient(report.client_id, report.check_in, 0, 0, 0, 0)
+                self.clients[report.client_id] = InvitedClient(
+                    report.client_id, report.check_in, 0, math.inf, 0, 0
+                )
         return [report.client_id for report in reports if report.client_id in self.clients]
 
     def announce_change(self):
@@ -47,10 +57,11 @@ class Fleet:
         }
         self.allocator, self.jobs, self.now = ClientAllocator(), {}, 0.0
 
-    def add_job(self, job_id, cohort_size, member_ids=(), **fields):
+    def add_job(self, job_id, cohort_size, member_ids=(), can_commit=True, **fields):
+        fields["activity"] = JobActivity(timeout_seconds=20, latest_version=0)
         defaults = {"priority": 1, "eligibility": {}, "min_count": cohort_size // 2, "period_seconds": 2}
         demand = JobDemand(submitted_at=len(self.jobs), cohort_size=cohort_size, **defaults | fields)
-        job = self.jobs[job_id] = GreedyJob(demand)
+        job = self.jobs[job_id] = GreedyJob(demand, can_commit)
         job.member_ids.update(member_ids)
         self.allocator.add_job(job_id, job, self.now)
         return job
@@ -136,15 +147,18 @@ def test_a_job_that_idle_clients_are_filling_takes_none_from_another():
     assert fleet.count_withdrawals() == 0
 
 
-@pytest.mark.parametrize("fields", [{"is_blocked": True}, {"min_count": 50}], ids=["blocked", "too large"])
+@pytest.mark.parametrize("fields", [{"can_commit": False}, {"min_count": 50}], ids=["blocked", "too large"])
 @pytest.mark.parametrize("is_first", [False, True])
 def test_a_job_that_cannot_commit_keeps_only_clients_that_no_other_needs(fields, is_first):
     fleet = Fleet(30)
     for job_id in ("stuck", "healthy") if is_first else ("healthy", "stuck"):
         settings = {"cohort_size": 100, "priority": 100, "min_count": 5} | fields
         fleet.add_job(job_id, **settings if job_id == "stuck" else {"cohort_size": 20})
-        fleet.run_check_ins(1)
+        # A job is blocked only after its timeout.
+        fleet.run_check_ins(25 if "can_commit" in fields else 1)
     fleet.run_check_ins(40)
+    if "can_commit" in fields and not is_first:
+        fleet.jobs["healthy"].withdrawn_ids.clear()
     for _ in range(30):
         fleet.run_check_ins(1, 0.1)
         assert len(fleet.jobs["healthy"].clients) == 20

@@ -16,7 +16,7 @@ from tests.replication.simulation.mutations import Mutation
 
 MUTATIONS = {
     "resumed_job_keeps_its_members": Mutation(
-        ClientAllocator, "add_job", "job.withdraw_client(client_id)", "pass"
+        ClientAllocator, "add_job", "self.withdraw_shared_members(job_id, job.member_ids)", "pass"
     ),
     "commit_without_majority": Mutation(
         Leadership, "write", "await self._store_on_majority(record,", "self.payload = payload; ("

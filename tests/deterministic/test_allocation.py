@@ -17,7 +17,6 @@ from tests.deterministic.test_slowness import saturate_links
 from tests.support import trainer
 
 SETTINGS = Settings(rounds=3, train_seconds=4.0, client_count=4, aggregator_count=1)
-XFAIL = pytest.mark.xfail(strict=True, reason="A job that cannot commit keeps or takes clients.")
 FAULTS = ("load_error", "hung_load", "hung_round")
 
 
@@ -64,7 +63,7 @@ def run_checked_simulation(run_schedule, seed=0, **settings):
     assert not cluster.checker.violations, "\n".join(cluster.log_lines[-20:])
 
 
-@pytest.mark.parametrize("seed", [pytest.param(i, marks=[XFAIL] * (i in (1, 4, 5, 9))) for i in range(12)])
+@pytest.mark.parametrize("seed", range(12))
 def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_faults):
     """Clients 0 to 3 are reliable in the viable jobs. The checker reports a client that is in two jobs."""
     generator, client_count = random.Random(seed), 8
@@ -107,7 +106,6 @@ def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_fa
 
 
 @pytest.mark.parametrize("cause", ["key_holders", "refused_values", "hung_round", "hung_load"])
-@XFAIL
 def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults):
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -125,7 +123,6 @@ def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults):
     run_checked_simulation(run_schedule, is_masked=True)
 
 
-@XFAIL
 def test_a_blocked_job_takes_its_clients_back_after_the_outage():
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -147,7 +144,6 @@ def test_a_blocked_job_takes_its_clients_back_after_the_outage():
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-@XFAIL
 def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fault, client_faults):
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -161,7 +157,6 @@ def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fa
     run_checked_simulation(run_schedule, client_count=8)
 
 
-@XFAIL
 def test_dead_clients_do_not_make_a_job_feasible(withdrawals):
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -176,7 +171,6 @@ def test_dead_clients_do_not_make_a_job_feasible(withdrawals):
     assert not withdrawals
 
 
-@XFAIL
 def test_a_client_that_moves_while_its_cohort_is_recorded_serves_one_job(monkeypatch, withdrawals):
     async def delay_first_cohort(store, job_id, transition, update_job=StateStore.update_job):
         while job_id == JOB_ID and not withdrawals:

@@ -2,7 +2,7 @@
 
 Each job has a claim on one more client, whose rank falls as its cohort fills. An idle client is offered to
 the eligible jobs in the order of their claims. A job that idle clients do not fill takes the clients on which
-another job has a weaker claim. See journal/concurrent-jobs.md.
+another job has a weaker claim. A job without progress has the weakest. See journal/concurrent-jobs.md.
 """
 
 import math
@@ -14,6 +14,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.stall_detector import JobActivity, StallDetector
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.eligibility import Condition, is_eligible
@@ -40,9 +41,8 @@ class JobDemand:
     cohort_size: int
     period_seconds: float
     """0 until it is measured."""
+    activity: JobActivity
     absent_count: int = 0
-    is_blocked: bool = False
-    """More clients would not let the job commit."""
 
 
 class RunningJob(Protocol):
@@ -71,6 +71,8 @@ class _Claimant:
     job_id: str
     job: RunningJob
     demand: JobDemand
+    detector: StallDetector
+    added_at: float
     window_start: float
     window_count: int = 0
     """`client_count` at `window_start`."""
@@ -78,10 +80,18 @@ class _Claimant:
     """It could not reach min_count even with the clients that it may take."""
     spare_times: dict[str, float] = field(default_factory=dict)
     """The idle clients that it could have had in its last window, oldest first."""
+    silent_ids: set[str] = field(default_factory=set)
+    """The invited clients that it cannot count on, although they are not absent."""
+    failed_ids: set[str] = field(default_factory=set)
+    """The clients that have been silent since its latest commit. It takes them last."""
 
     @property
     def client_count(self) -> int:
-        return max(len(self.job.clients) - self.demand.absent_count, 0)
+        return max(len(self.job.clients) - self.demand.absent_count - len(self.silent_ids), 0)
+
+    @property
+    def is_blocked(self) -> bool:
+        return self.detector.blocked_at is not None
 
     @property
     def supply_count(self) -> int:
@@ -98,13 +108,44 @@ class _Claimant:
     def compute_rank(self, count: int) -> _Rank:
         """Return the rank of the job's claim on its `count`-th client."""
         demand = self.demand
-        # Jobs reach their minimum one after another, because equal shares could leave all below it.
-        if demand.is_blocked or (self.is_infeasible and self.client_count < demand.min_count):
+        # A retry gets only what one commit needs.
+        is_unneeded = self.detector.failure_count > 0 and count > demand.min_count + self.margin_count
+        if self.is_blocked or is_unneeded or (self.is_infeasible and self.client_count < demand.min_count):
             return _BLOCKED, -demand.priority, demand.submitted_at
+        # Jobs reach their minimum one after another, because equal shares could leave all below it.
         if count <= demand.min_count + self.margin_count:
             return _MINIMUM if count <= demand.min_count else _MARGIN, -demand.priority, demand.submitted_at
         share = count / demand.cohort_size
         return _COHORT if share <= 1 else _SURPLUS, share / demand.priority, demand.submitted_at
+
+    def refresh_demand(self, now: float) -> None:
+        self.demand, min_time = self.job.get_demand(), now - self.window_seconds
+        if next(iter(self.spare_times.values()), math.inf) < min_time:
+            self.spare_times = {key: at for key, at in self.spare_times.items() if at >= min_time}
+        activity = self.demand.activity
+        if activity.latest_version > self.detector.activity.latest_version:
+            self.failed_ids.clear()
+        self.detector.record_activity(activity, self.job.clients.values(), now)
+        self.silent_ids = self.detector.list_silent_ids(now)
+        self.failed_ids |= self.silent_ids
+        # A suspended client may return only after an hour, so a minimum must not depend on it.
+        suspended_ids = {item.client_id for item in activity.lagging_clients if now > item.present_until}
+        if self.client_count - len(suspended_ids - self.silent_ids) < self.demand.min_count:
+            self.silent_ids |= suspended_ids
+        if self.client_count >= self.demand.min_count:
+            self.detector.start_attempt(now)
+
+    def list_present_clients(self, now: float) -> list[InvitedClient]:
+        return [item for item in self.job.clients.values() if now <= min(item.present_until, item.task_end)]
+
+    def withdraw_client(self, client_id: str, now: float) -> None:
+        """Give the client to another job."""
+        self.job.withdraw_client(client_id)
+        self.detector.record_lost_client(now)
+        if client_id in self.silent_ids:
+            self.silent_ids.remove(client_id)
+        elif self.client_count < self.demand.min_count:
+            self.detector.stop_attempt()  # A stronger claim has preempted it.
 
     def has_client(self, client_id: str) -> bool:
         return client_id in self.job.clients or client_id in self.job.member_ids
@@ -126,6 +167,10 @@ class _Claimant:
             del self.spare_times[next(iter(self.spare_times))]
 
 
+_Move = tuple[_Claimant, InvitedClient]
+"""The donor, and its client."""
+
+
 class ClientAllocator:
     """Every report reaches the running jobs through it, so no client is invited to two of them."""
 
@@ -133,10 +178,17 @@ class ClientAllocator:
         self._claimants: dict[str, _Claimant] = {}
 
     def add_job(self, job_id: str, job: RunningJob, now: float) -> None:
-        """During a pause, the members of the job's rounds may have joined other jobs."""
-        for client_id in sorted(filter(self._find_holder, job.member_ids)):
-            job.withdraw_client(client_id)
-        self._claimants[job_id] = _Claimant(job_id, job, job.get_demand(), now)
+        demand = job.get_demand()
+        self._claimants[job_id] = _Claimant(
+            job_id, job, demand, StallDetector(demand.activity, now), now, now
+        )
+        self.withdraw_shared_members(job_id, job.member_ids)
+
+    def withdraw_shared_members(self, job_id: str, member_ids: Set[str]) -> None:
+        """Members may have joined other jobs during a pause, or while their cohort was being recorded."""
+        others = [item for item in self._claimants.values() if item.job_id != job_id]
+        for client_id in sorted(key for key in member_ids if any(item.has_client(key) for item in others)):
+            self._claimants[job_id].job.withdraw_client(client_id)
 
     def remove_job(self, job_id: str) -> None:
         self._claimants.pop(job_id, None)
@@ -176,18 +228,42 @@ class ClientAllocator:
     def rebalance_clients(self, now: float) -> None:
         """Read the demands, and move clients to the starved jobs."""
         for claimant in self._claimants.values():
-            claimant.demand, min_time = claimant.job.get_demand(), now - claimant.window_seconds
-            if next(iter(claimant.spare_times.values()), math.inf) < min_time:
-                claimant.spare_times = {key: at for key, at in claimant.spare_times.items() if at >= min_time}
+            was_blocked = claimant.is_blocked
+            claimant.refresh_demand(now)
+            if claimant.is_blocked and not was_blocked:
+                self._end_windows()
         for claimant in self._sort_claimants(self._claimants.values()):
             deficit_count = claimant.demand.cohort_size - claimant.client_count
             if deficit_count > 0 and now < claimant.window_start + claimant.window_seconds:
                 continue
             claimant.is_infeasible = False
             growth_count = claimant.client_count - claimant.window_count
-            if deficit_count > 0 and growth_count < _MIN_GROWTH_SHARE * (deficit_count + growth_count):
-                self._take_clients(claimant)
+            is_starved = deficit_count > 0 and growth_count < _MIN_GROWTH_SHARE * (
+                deficit_count + growth_count
+            )
+            if is_starved and not claimant.is_blocked:
+                self._take_clients(claimant, now)
             claimant.window_start, claimant.window_count = now, claimant.client_count
+        for claimant in self._claimants.values():
+            if self._is_retry_due(claimant, now):
+                claimant.detector.unblock_job()
+
+    def _end_windows(self) -> None:
+        """Let each job take the clients of one that was just blocked, before a third one is retried."""
+        for claimant in self._claimants.values():
+            if claimant.client_count < claimant.demand.min_count:
+                claimant.is_infeasible, claimant.window_start = False, -math.inf
+
+    def _is_retry_due(self, claimant: _Claimant, now: float) -> bool:
+        """The other jobs commit between two retries, however long their rounds are and many jobs retry."""
+        blocked_at, retry_at = claimant.detector.blocked_at, claimant.detector.retry_at
+        if blocked_at is None or now < retry_at or claimant.demand.activity.has_outage:
+            return False
+        return all(
+            item.is_blocked or item.is_infeasible or item.detector.committed_at > blocked_at
+            for item in self._claimants.values()
+            if item.added_at < retry_at
+        )
 
     def _record_invited_reports(self, claimant: _Claimant, reports: Iterable[ClientReport]) -> list[str]:
         accepted = []
@@ -224,27 +300,56 @@ class ClientAllocator:
                 claimant.record_spare_client(client_id, now)
         return chosen
 
-    def _take_clients(self, receiver: _Claimant) -> None:
-        moves = self._plan_moves(receiver)
-        receiver.is_infeasible = receiver.client_count + len(moves) < receiver.demand.min_count
-        for donor, client in () if receiver.is_infeasible else moves:
-            if receiver.offer_client(ClientReport(client.client_id, client.report, token_id=client.token_id)):
-                donor.job.withdraw_client(client.client_id)
+    def _take_clients(self, receiver: _Claimant, now: float) -> None:
+        moves, detector, min_count = (
+            self._plan_moves(receiver, now),
+            receiver.detector,
+            receiver.demand.min_count,
+        )
+        receiver.is_infeasible = receiver.client_count + len(moves) < min_count
+        if receiver.is_infeasible:
+            # It would otherwise take the same clients again, as soon as another job has made them work.
+            has_failed = detector.has_taken_clients or len(receiver.list_present_clients(now)) >= min_count
+            if detector.is_attempting and has_failed:
+                detector.block_job(now)
+                self._end_windows()
+            detector.stop_attempt()
+            return
+        detector.start_attempt(now)
+        for donor, client in moves:
+            age_seconds = now - client.reported_at
+            report = ClientReport(
+                client.client_id, client.report, False, age_seconds, token_id=client.token_id
+            )
+            if receiver.offer_client(report):
+                donor.withdraw_client(client.client_id, now)
+                detector.has_taken_clients = True
                 receiver.job.announce_change()
 
-    def _plan_moves(self, receiver: _Claimant) -> list[tuple[_Claimant, InvitedClient]]:
+    def _plan_moves(self, receiver: _Claimant, now: float) -> list[_Move]:
         """Take from the weakest claim first, and a job's members last, because they lose their round."""
         donors = {job_id: item for job_id, item in self._claimants.items() if item is not receiver}
-        candidates = {
-            job_id: sorted(
-                (client for client in donor.job.clients.values() if receiver.can_use(client.report)),
-                key=lambda client: (not client.was_assigned, client.reported_at),
+        candidates: dict[str, list[InvitedClient]] = {}
+        silent_moves, failed_moves = list[_Move](), list[_Move]()
+        for job_id, donor in donors.items():
+            clients = [item for item in donor.list_present_clients(now) if receiver.can_use(item.report)]
+            for client in (item for item in clients if item.client_id in donor.silent_ids):
+                (failed_moves if client.client_id in receiver.failed_ids else silent_moves).append(
+                    (donor, client)
+                )
+            candidates[job_id] = sorted(
+                (item for item in clients if item.client_id not in donor.silent_ids),
+                key=lambda item: (
+                    item.client_id not in receiver.failed_ids,
+                    not item.was_assigned,
+                    item.reported_at,
+                ),
             )
-            for job_id, donor in donors.items()
-        }
         counts = {job_id: donor.supply_count for job_id, donor in donors.items()}
-        moves: list[tuple[_Claimant, InvitedClient]] = []
-        for count in range(receiver.client_count + 1, receiver.demand.cohort_size + 1):
+        # A client that is silent in its job costs that job nothing, but is tried only for a minimum.
+        missing_count = max(receiver.demand.min_count - receiver.client_count, 0)
+        moves = silent_moves[:missing_count]
+        for count in range(receiver.client_count + len(moves) + 1, receiver.demand.cohort_size + 1):
             has_hysteresis = count > receiver.demand.min_count
             ranks = [
                 (donor.compute_rank(counts[job_id] - has_hysteresis * donor.margin_count), job_id)
@@ -256,7 +361,7 @@ class ClientAllocator:
             _, job_id = max(ranks)
             counts[job_id] -= 1
             moves.append((donors[job_id], candidates[job_id].pop()))
-        return moves
+        return moves + failed_moves[: max(missing_count - len(moves), 0)]
 
     def _find_holder(self, client_id: str) -> _Claimant | None:
         return next((item for item in self._claimants.values() if item.has_client(client_id)), None)

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ from fedlap.coordinator.remaining_costs import fetch_remaining_costs
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
+from fedlap.coordinator.stall_detector import JobActivity
 from fedlap.coordinator.state import service_state as transitions
 from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
@@ -39,6 +40,9 @@ logger = logging.getLogger(__name__)
 _POLLS_PER_STALL_TIMEOUT = 30
 _MAX_POLL_SECONDS = 0.1
 _COST_RETRY_SECONDS = 1.0
+# A working client reports progress within this many periods, or the time of a slow load.
+_ACTIVITY_TIMEOUT_PERIODS = 4
+_MIN_ACTIVITY_TIMEOUT_SECONDS = 30.0
 
 
 class JobRunner:
@@ -68,6 +72,10 @@ class JobRunner:
         self.incomplete_round: IncompleteRound | None = None
         self._uninvited_ids: set[str] = set()
         """The members of the open rounds that the allocator has withdrawn."""
+        self._step_times: dict[str, float] = {}
+        """Of the current seal."""
+        self._check_new_members: Callable[[Set[str]], None] = lambda member_ids: None
+        self.member_ids: set[str] = set()
         self._announce_record()
 
     @property
@@ -77,12 +85,6 @@ class JobRunner:
     @property
     def is_running(self) -> bool:
         return self._job_state == "running"
-
-    @property
-    def is_model_unusable(self) -> bool:
-        failed_clients = self._pool.get_fleet_sample().get_failed_clients(self.job_id, "load_error")
-        has_errors = failed_clients.estimate_count() >= self.chain.descriptor.min_updates
-        return has_errors and not self.chain.latest_version and not self.scheduler.invitations.readiness.ready
 
     @property
     def weights(self) -> Mapping[str, float]:
@@ -107,9 +109,13 @@ class JobRunner:
         )
         return min(timeout_seconds / _POLLS_PER_STALL_TIMEOUT, _MAX_POLL_SECONDS)
 
-    async def run(self) -> None:
-        """Run rounds until the job leaves the phase "running"."""
+    async def run(self, check_new_members: Callable[[Set[str]], None]) -> None:
+        """Run rounds until the job leaves the phase "running".
+
+        `check_new_members` gets the clients that a record has made members, before they are announced.
+        """
         failpoints.current_job_id.set(self.job_id)
+        self._check_new_members = check_new_members
         try:
             await run_until_first_exit(self._track_progress(), self._perform_actions())
         finally:
@@ -136,11 +142,35 @@ class JobRunner:
             cohort_size=invitations.cohort_size,
             period_seconds=invitations.period_seconds or 0.0,
             absent_count=len(invitations.readiness.absent),
-            is_blocked=bool(
-                self.is_model_unusable
-                or self._find_storage_outage()
-                or invitations.describe_budget_shortage()
+            activity=self._measure_activity(),
+        )
+
+    def _measure_activity(self) -> JobActivity:
+        scheduler, min_updates = self.scheduler, self.chain.descriptor.min_updates
+        invitations, open_rounds = scheduler.invitations, scheduler.open_rounds
+        periods = [item.plan.period_seconds for item in open_rounds if item.plan]
+        period_seconds = max(periods, default=invitations.period_seconds or 0.0)
+        update_count, is_uploading = 0, False
+        for oldest in open_rounds[:1]:
+            update_count = min(len(oldest.progress.delivered_ids), min_updates)
+            is_uploading = (
+                oldest.progress.active_upload_count > 0
+                and update_count < min_updates
+                and scheduler.outage is None
+                and sum(self._pool.count_refusals(self.job_id, oldest.number).values()) < min_updates
+            )
+        return JobActivity(
+            timeout_seconds=max(
+                _ACTIVITY_TIMEOUT_PERIODS * period_seconds,
+                invitations.max_load_seconds,
+                _MIN_ACTIVITY_TIMEOUT_SECONDS,
             ),
+            latest_version=self.chain.latest_version,
+            completed_step_count=update_count + len(self._step_times),
+            lagging_clients=(*invitations.readiness.catching_up, *invitations.readiness.stalled),
+            has_open_round=bool(open_rounds),
+            is_uploading=is_uploading,
+            has_outage=scheduler.outage is not None,
         )
 
     def withdraw_client(self, client_id: str) -> None:
@@ -218,7 +248,8 @@ class JobRunner:
         )
         member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         self._uninvited_ids &= member_ids
-        self.member_ids: set[str] = member_ids - self._uninvited_ids
+        previous_ids, self.member_ids = self.member_ids, member_ids - self._uninvited_ids
+        self._check_new_members(self.member_ids - previous_ids)
         self.announce_change()
 
     def announce_change(self) -> None:
@@ -314,6 +345,7 @@ class JobRunner:
         scheduler, step_times = self.scheduler, dict[str, float]()
         failpoints.current_round.set(open_round.number)
         failpoints.step_times.set(step_times)
+        self._step_times = step_times
         version = await self._sealer.prepare_version(self.chain)
         if isinstance(version, SealFailed):
             open_round.handle_event(version, get_time())
@@ -352,6 +384,7 @@ class JobRunner:
         await self._store.update_job(self.job_id, record_commit)
         self._last_step_seconds = compute_step_seconds(*open_round.attempt_times, step_times)
         self.chain.append_manifest(version.manifest_bytes)
+        self._step_times = {}
         self.feedback.discard_reports(open_round.number)
         self._load.close_round(open_round.number)
         if plan := open_round.plan:

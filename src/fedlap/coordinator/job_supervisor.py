@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
@@ -133,7 +134,7 @@ class JobSupervisor:
         if runner.is_running:
             # A pause or a cancellation makes the runner's next transition fail.
             with contextlib.suppress(ConflictError):
-                await runner.run()
+                await runner.run(functools.partial(self.allocator.withdraw_shared_members, runner.job_id))
             self.allocator.remove_job(runner.job_id)
         await self._store.changed.wait_until(lambda: runner.job_id in self._store.state.list_running_ids())
 

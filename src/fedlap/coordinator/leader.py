@@ -218,7 +218,7 @@ class Leader:
             return Reason("no_aggregator", "no aggregator is reachable; start one")
         if error := self._registrations.errors.get(job_id):
             return Reason("no_key_holder", error)
-        if node_ids := self.pool.list_unchecked_ids():
+        if self._is_masked(job_id) and (node_ids := self.pool.list_unchecked_ids()):
             return Reason(
                 "no_key_holder", f"the uploads at {', '.join(node_ids)} await the key holders' check"
             )
