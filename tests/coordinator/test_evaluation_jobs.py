@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import types
 
 import numpy as np
 import pytest
@@ -14,6 +15,8 @@ from fedlap.client.runner import serve_client
 from fedlap.codec.floats import convert_to_float32
 from fedlap.operations import evaluate_on_clients
 from fedlap.operations.cluster.provisioning import create_access_profile
+from fedlap.operations.job_control import evaluations
+from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
@@ -140,3 +143,39 @@ async def test_an_evaluation_reads_the_candidates_periods_unless_it_names_others
             status = await operator.get_job(json.loads(result.stdout)[0]["job_id"])
             assert (status.phase, status.spec.periods) == ("finished", expected)
             assert set(selected_periods) == {expected}
+
+
+async def test_a_group_without_enough_clients_is_cancelled_after_the_timeout(tmp_path, monkeypatch):
+    async def get_job(client, job_id, get_job=OperatorClient.get_job, **options):
+        """The timeout passes once one group has its result."""
+        status = await get_job(client, job_id, **options)
+        if status.spec.kind == "evaluation" and status.phase == "finished":
+            clock.monotonic = lambda: 601.0
+        return status
+
+    clock = types.SimpleNamespace(monotonic=lambda: 0.0)
+    async with run_fleet(tmp_path, ["de", "de"]) as operator:
+        absent_clients = (
+            serve_client(
+                create_access_profile(tmp_path, "device", name),
+                tmp_path / name,
+                TinyTrainer(),
+                attributes={"locale": "en"},
+            )
+            for name in ("absent-0", "absent-1")
+        )
+
+        async def have_all_checked_in():
+            return (await operator.count_eligible_clients({})).checked_in_count == 4
+
+        async with run_tasks(absent_clients):
+            await wait_until(have_all_checked_in)
+        monkeypatch.setattr(OperatorClient, "get_job", get_job)
+        monkeypatch.setattr(evaluations, "time", clock)
+        options = "--federated", "--by", "locale", "--fail-if-worse", "--json", "--timeout-seconds", 600
+        result = await run_command(tmp_path, "eval", "first@0", "first", *options)
+        assert result.exit_code == 1
+        groups = {item["value"]: item for item in json.loads(result.stdout)}
+        assert groups["de"]["result"]["client_count"] == 2 and groups["en"]["result"] is None
+        assert groups["en"]["reason"].startswith("no result within 600 s: ")
+        assert (await operator.get_job(groups["en"]["job_id"])).phase == "cancelled"

@@ -7,7 +7,11 @@ import typer
 
 from fedlap.cli.display import escape_text, list_expiry_lines, open_progress_display
 from fedlap.cli.options import print_result, run_operator_call
-from fedlap.operations.job_control.evaluations import GroupEvaluation, evaluate_on_clients
+from fedlap.operations.job_control.evaluations import (
+    DEFAULT_TIMEOUT_SECONDS,
+    GroupEvaluation,
+    evaluate_on_clients,
+)
 from fedlap.protocol.operator_messages import JobStatus
 
 
@@ -31,6 +35,7 @@ def run_federated_evaluation(
     fails_if_worse: bool,
     profile: Path,
     as_json: bool,
+    timeout_seconds: float | None,
     **settings: object,
 ) -> None:
     """Exit with status 1 without any result. With `fails_if_worse`, also if a job is worse or has none."""
@@ -48,6 +53,7 @@ def run_federated_evaluation(
                 by,
                 display.show_stage,
                 report_submission=_print_submission,
+                timeout_seconds=timeout_seconds or DEFAULT_TIMEOUT_SECONDS,
                 **settings,
             ),
         )

@@ -204,6 +204,10 @@ def evaluate_models(
     fails_if_worse: Annotated[
         bool, typer.Option("--fail-if-worse", help="With --federated: exit with status 1 on a clear rise.")
     ] = False,
+    timeout_seconds: Annotated[
+        int | None,
+        typer.Option(min=1, help="With --federated: cancel unfinished jobs then. Default: 6 hours."),
+    ] = None,
     baseline: Annotated[
         str | None,
         typer.Option(metavar="MODEL", help="The model from which drift is measured. Default: version 0."),
@@ -234,11 +238,15 @@ def evaluate_models(
             "max_length": max_length,
             "periods": periods or None,
         }
-        return run_federated_evaluation(models, by, fails_if_worse, profile, as_json, **settings)
+        return run_federated_evaluation(
+            models, by, fails_if_worse, profile, as_json, timeout_seconds, **settings
+        )
     if data is None:
         raise typer.BadParameter("either --data or --federated is required")
-    if fails_if_worse or periods or (by, clients, epsilon) != (None, None, None):
-        raise typer.BadParameter("--by, --clients, --epsilon, --period and --fail-if-worse need --federated")
+    if fails_if_worse or periods or (by, clients, epsilon, timeout_seconds) != (None, None, None, None):
+        raise typer.BadParameter(
+            "--by, --clients, --epsilon, --period, --timeout-seconds and --fail-if-worse need --federated"
+        )
     from fedlap.cli.display import open_progress_display
     from fedlap.model.gguf.checkpoint import convert_to_directory
     from fedlap.operations.job_control.jobs import fetch_models

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
@@ -25,6 +26,7 @@ from fedlap.protocol.validation import explain_error
 from fedlap.protocol.wording import format_count
 
 DEFAULT_CLIENT_COUNT = 2000
+DEFAULT_TIMEOUT_SECONDS = 6 * 3600.0
 MAX_GROUP_COUNT = 16
 
 logger = logging.getLogger(__name__)
@@ -49,11 +51,13 @@ async def evaluate_on_clients(
     report_progress: ReportProgress = ignore_progress,
     *,
     report_submission: Callable[[JobStatus], None] = lambda status: None,
+    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     **settings: object,
 ) -> list[GroupEvaluation]:
     """Run one evaluation job, or one per value of the attribute `by`, and wait for the results.
 
     `settings` are keys of a job file, and `periods` defaults to those of the candidate's job.
+    A job that has not ended after `timeout_seconds` is cancelled, and its group has no result.
     An error or a cancellation cancels the jobs that have not ended, or else logs a warning that names them.
     """
     references = {"baseline": baseline, "candidate": candidate}
@@ -86,7 +90,7 @@ async def evaluate_on_clients(
             submission = JobSubmission(job_id, specs[value], batch_id=batch_id)
             submissions.append(asyncio.create_task(submit_job(submission)))
             await asyncio.shield(submissions[-1])
-        groups = await _wait_for_groups(client, job_ids, unended_ids, report_progress)
+        groups = await _wait_for_groups(client, job_ids, unended_ids, report_progress, timeout_seconds)
     finally:
         try:
             # A submission in flight could otherwise create its job after the job's cancellation.
@@ -104,9 +108,11 @@ async def _wait_for_groups(
     job_ids: Mapping[str | None, str],
     unended_ids: list[str],
     report_progress: ReportProgress,
+    timeout_seconds: float,
 ) -> list[GroupEvaluation]:
-    """Poll all jobs together until they stop, and remove those that end from `unended_ids`."""
+    """Poll all jobs together until they stop or time out, and remove those that end from `unended_ids`."""
     groups: dict[str | None, GroupEvaluation] = {}
+    end_time, overdue_ids = time.monotonic() + timeout_seconds, set[str]()
     while True:
         for value, job_id in [item for item in job_ids.items() if item[0] not in groups]:
             try:
@@ -118,6 +124,12 @@ async def _wait_for_groups(
             report_progress(f"{job_id}: {status.reason}", len(groups), len(job_ids))
             if status.phase not in ("queued", "running"):
                 groups[value] = _describe_group(value, status)
+            elif time.monotonic() >= end_time:
+                reason = f"no result within {timeout_seconds:g} s: {status.reason}"
+                groups[value] = GroupEvaluation(value, job_id, None, reason, status.privacy)
+            elif job_id not in overdue_ids and (status.progress is None or status.progress.is_overdue):
+                overdue_ids.add(job_id)
+                logger.warning("Job %s waits, for at most %g s: %s", job_id, timeout_seconds, status.reason)
             if status.phase in ("finished", "cancelled"):
                 unended_ids.remove(job_id)
         if len(groups) == len(job_ids):
