@@ -21,7 +21,6 @@ def is_ever_stalled(field, byte_counts):
     return False
 
 
-@pytest.mark.xfail(strict=True, reason="only a new minimum of the missing bytes is progress")
 @pytest.mark.parametrize("field", ["loading_bytes", "pending_bytes"])
 def test_download_that_replaces_a_discarded_file_is_progress(field):
     assert not is_ever_stalled(field, [*FILE_BYTES] * 3)

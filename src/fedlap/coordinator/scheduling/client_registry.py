@@ -9,6 +9,8 @@ from fedlap.protocol.device_messages import CheckIn, PaceReport
 # Above 1, because a current client still lacks a patch when two commits follow each other at once.
 _READY_PATCH_COUNT = 1.25
 _MAX_SUSPENSION_SECONDS = 3600.0
+# One for a lost base model, and one for a corrupt download of it.
+_MAX_RESTART_COUNT = 2
 
 
 def get_task_end(report: CheckIn, reported_at: float) -> float:
@@ -47,6 +49,16 @@ class InvitedClient:
     """The share of a round's steps that its processor can train between the median client's transfers."""
     capacity: float = 1.0
     """The share of the rounds that it can serve, from the first that a new invitation could fill."""
+    restart_count: int = 0
+    """The calls of restart_download that had an effect since its last delivery."""
+
+    def restart_download(self, report: CheckIn, max_growth_bytes: float) -> None:
+        """Measure progress from `report` on, if the missing bytes have grown by over `max_growth_bytes`."""
+        missing_bytes = report.loading_bytes if report.pending_bytes is None else report.pending_bytes
+        has_grown = (missing_bytes or 0) > self.min_missing_bytes + max_growth_bytes
+        has_missed_versions = report.manifest_version > self.report.manifest_version + 1
+        if has_grown and not has_missed_versions and self.restart_count < _MAX_RESTART_COUNT:
+            self.min_missing_bytes, self.restart_count = math.inf, self.restart_count + 1
 
     def record_report(self, report: CheckIn, reported_at: float, report_timeout_seconds: float) -> None:
         missing_bytes = report.loading_bytes if report.pending_bytes is None else report.pending_bytes
@@ -71,7 +83,7 @@ class InvitedClient:
 
     def record_delivery(self, round_number: int, elapsed_seconds: float | None) -> None:
         """Take the fastest delivery as the pace of a client that reports none."""
-        self.has_delivered = True
+        self.has_delivered, self.restart_count = True, 0
         if self.report.pace is None and elapsed_seconds is not None:
             seconds = min(elapsed_seconds, self.pace.train_seconds if self.pace else math.inf)
             self.pace = PaceReport(round_number, max(seconds, 1e-3))

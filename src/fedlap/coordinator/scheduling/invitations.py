@@ -78,6 +78,8 @@ class Invitations:
         self._peak_ready_count = 0
         model_size_bytes = sum(block.size_bytes for block in job.layout.blocks)
         self._load_seconds = _MIN_PROGRESS_TIMEOUT_SECONDS + model_size_bytes / _LOAD_BYTES_PER_SECOND
+        self._max_growth_bytes = 2 * max(block.size_bytes for block in job.layout.blocks)
+        """New versions add no more to a report's missing bytes. A larger rise is a discarded file."""
         block_seconds = record.timing.block_seconds
         self.period_seconds = median(block_seconds.values()) if block_seconds else None
         """Changes only with a deadline, because clients learn the timeouts from an announcement."""
@@ -227,6 +229,7 @@ class Invitations:
                 leaving.present_until = now - report.age_seconds + timeout_seconds
             if client is not None:
                 client.token_id = report.token_id
+                client.restart_download(check_in, self._max_growth_bytes)
                 client.record_report(check_in, now - report.age_seconds, timeout_seconds)
             if (report.is_inherited or not report.is_invited) and (client or client_id in self._member_ids):
                 invited_ids.append(client_id)
