@@ -73,6 +73,7 @@ class Driver:
         self.blobs = {chain.descriptor_digest, *chain.manifests[installed_version].blocks}
         self.stored_job = StoredJob(chain, installed_version)
         self.record = ClientRecord(RecordPosition(0, 0))
+        self.download_progress = None
         self.updates = {}
         self.inactive_jobs = {}
         self.example_count = 10
@@ -92,6 +93,8 @@ class Driver:
         snapshot = ops.Snapshot(
             self.now, frozenset(self.blobs), unix_time=self.now, task_end_time=self.task_end_time
         )
+        if self.download_progress is not None:
+            snapshot = snapshot._replace(download_progress=self.download_progress)
         for action in self.machine.handle(event, snapshot):
             self.history.append(action)
             if isinstance(action, ops.Start):

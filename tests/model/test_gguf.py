@@ -1,7 +1,9 @@
 """GGUF files as a job's base: their values, their refusals, and a client that reads one in place."""
 
+import errno
 import os
 import struct
+from pathlib import Path
 from typing import get_args
 
 import gguf
@@ -11,16 +13,21 @@ import tokenizers
 import torch
 import transformers
 
+from fedlap.client.interfaces import Download, StoredJob
+from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.store.model_files import ModelFiles
 from fedlap.client.store.seed import seed_base_file
 from fedlap.codec.floats import round_to_bits
 from fedlap.codec.ggml import count_bytes, dequantise_to_bfloat16
+from fedlap.codec.patch import encode_patch
 from fedlap.model.gguf.checkpoint import convert_to_directory, read_gguf_checkpoint
 from fedlap.model.importer import import_checkpoint
 from fedlap.protocol.encoding import compute_chunks_digest, compute_digest
-from fedlap.protocol.errors import InvalidInputError, NotFoundError
+from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
+from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import GgufType
 from fedlap.storage.blobs import BlobStore
+from tests.client.machine import create_chain
 from tests.support.checkpoints import create_checkpoint
 from tests.support.gguf_files import write_gguf
 
@@ -192,6 +199,63 @@ def test_seeded_store_reads_the_file_in_place_and_notices_a_change(checkpoint, t
     path.write_bytes(data)
     files.select_layout(model.layout)
     assert files.blobs.get_path(file_digest).is_symlink()
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOTCONN, errno.ESTALE, errno.ENODEV, errno.ELOOP])
+@pytest.mark.parametrize("failing_call", ["open", "read"])
+@pytest.mark.xfail(strict=True, reason="only some errors count as a lost link target")
+def test_seeded_file_on_a_lost_file_system_counts_as_corrupt(
+    checkpoint, tmp_path, monkeypatch, error_number, failing_call
+):
+    path = write_gguf(checkpoint, tmp_path / "model.gguf")
+    model = import_checkpoint(path, compute_chunks_digest)
+    seed_base_file(tmp_path / "client", path)
+    (files := ModelFiles(tmp_path / "client")).select_layout(model.layout)
+    revision = files.open_revision(model.block_digests[0], model.layout.blocks[0].parameter_count)
+    digests = {model.layout.base.file.digest, *model.block_digests}
+
+    def fail_call(target, *arguments, **options):
+        filenames = [str(target)] if failing_call == "open" else []
+        raise OSError(error_number, os.strerror(error_number), *filenames)
+
+    monkeypatch.setattr(os, "preadv", lambda *_: fail_call(""))
+    monkeypatch.setattr("fedlap.storage.blobs.compute_file_digest", fail_call)
+    if failing_call == "open":
+        monkeypatch.setattr(Path, "open", fail_call)
+    with pytest.raises(IntegrityError):
+        revision.create_array()
+    assert not any(map(files.verify_blob, digests))
+    files.delete_blobs(digests)
+    assert files.digests.isdisjoint(digests)
+
+
+@pytest.mark.xfail(strict=True, reason="the store knows the blocks of one GGUF file")
+async def test_trained_values_on_a_gguf_file_survive_a_job_on_another_model(checkpoint, tmp_path):
+    path = write_gguf(checkpoint, tmp_path / "model.gguf")
+    model = import_checkpoint(path, compute_chunks_digest)
+    spec = JobSpec(rounds=10, clients_per_round=2, secure_aggregation=False)
+    chains = [create_chain(0, descriptor=create_descriptor("gguf", spec, model.layout)), create_chain(0)]
+    base_digest, count = model.block_digests[0], model.layout.blocks[0].parameter_count
+    with DiskStore(tmp_path / "client") as store:
+        file_digest = store.add_blob([path.read_bytes()])
+        await store.create_chain(store.add_blob([chains[0].descriptor_bytes]))
+        bits = (base := store.open_revision(base_digest, count).create_array()).copy()
+        bits[0] ^= 1
+        digest = compute_digest(bits.data)
+        fields = {"source_digest": base_digest, "stripe_count": 8, "parameter_count": count}
+        download = Download(kind="jump", digest=digest, max_size_bytes=2 * count, **fields)
+        await (sink := await store.open_download(download)).write(encode_patch(base, bits, "bfloat16"))
+        await sink.finish()
+        await store.save_job(StoredJob(chains[0], 0))
+        await store.create_chain(store.add_blob([chains[1].descriptor_bytes]))
+        await store.save_job(StoredJob(chains[1], 0))
+        assert await store.verify_blob(digest)
+    with DiskStore(tmp_path / "client") as store:
+        await store.load_job()
+        assert digest in store.get_blob_digests() and await store.verify_blob(digest)
+        await store.delete_blobs({digest, *model.block_digests})
+        assert store.get_blob_digests() == {file_digest, *(chain.descriptor_digest for chain in chains)}
+    assert not list((tmp_path / "client" / "values").iterdir())
 
 
 def test_seeded_file_that_can_no_longer_be_opened_counts_as_corrupt(checkpoint, tmp_path):

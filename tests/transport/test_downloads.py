@@ -1,5 +1,7 @@
 import asyncio
 import random
+import socket
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -99,6 +101,28 @@ async def test_stalled_reader_is_disconnected(servers, source, monkeypatch):
     reader, _ = await servers.send_header(node, f"GET /v1/blobs/{'0' * 64}", "")
     assert b" 200 " in await reader.readline()
     await wait_until(lambda: node.metrics.get_sample_value("fedlap_http_connections") == 0)
+
+
+@pytest.mark.xfail(strict=True, reason="only bytes handed to the kernel are progress")
+async def test_draining_send_buffer_is_progress(tmp_path, monkeypatch):
+    """The transfer hands no byte to the kernel, while the peer reads before each of the first 20 checks."""
+    check_count, (sender, receiver) = 0, socket.socketpair()
+
+    async def read_chunk(futures, timeout):
+        nonlocal check_count
+        if (check_count := check_count + 1) <= 20:
+            receiver.recv(100)
+        return set(), futures
+
+    monkeypatch.setattr(transfers, "asyncio", SimpleNamespace(wait=read_chunk))
+    monkeypatch.setattr(transfers, "STALL_TIMEOUT_SECONDS", 5 * transfers._CHECK_INTERVAL_SECONDS)
+    connection = SimpleNamespace(socket=sender, start_transfer=lambda *_: None, is_closing=lambda: False)
+    with sender, receiver, (tmp_path / "blob").open("wb") as file:
+        for _ in range(30):
+            sender.send(bytes(100))
+        with pytest.raises(TimeoutError):
+            await transfers.FileTransmission(connection, file.fileno(), 0, 10**7)._run_in_workers(None)
+    assert check_count == 25
 
 
 async def test_failure_case_02_operator_download_resumes_on_the_new_leader(servers, source, target):
