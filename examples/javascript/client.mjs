@@ -210,6 +210,7 @@ export class Client extends EventEmitter {
       job_id: job?.id,
       manifest_version: job?.chain.latestVersion,
       pending_bytes: job?.model.computePendingBytes(),
+      loading_bytes: job?.model.computeLoadingBytes(),
       is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished && !job.isDeclined && !job.isCompleted),
       is_credential_refused: Boolean(job?.refusedCredential) && job.refusedCredential === this.#privacy?.credential,
       contributed_rounds: job?.contributedRounds.size,
@@ -267,10 +268,12 @@ export class Client extends EventEmitter {
     return { id, chain, model, trainedRounds, contributedRounds, uploads, unsettledUploads };
   }
 
-  #downloadFile(path, maxBytes, decodeBody) {
-    const baseUrls = [...(this.#reply.download_urls ?? []), ...this.#aggregators.map((item) => item.url)];
+  #downloadFile(path, maxBytes, decodeBody, reportProgress) {
+    const { cdn, download_urls: cacheUrls = [] } = this.#reply;
+    const baseUrls = [...cacheUrls, ...this.#aggregators.map((item) => item.url)];
     const timeoutSeconds = this.#stallSeconds + MAX_SEAL_HOLD_SECONDS;
-    return this.#transport.downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody, this.#reply.cdn);
+    const options = { cacheUrls, reportProgress };
+    return this.#transport.downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody, cdn, options);
   }
 
   /** Do the most urgent task, or wait for a reply. Return the final manifest when the job has finished. */

@@ -7,11 +7,14 @@ export class Model {
   /** The highest version whose blocks were all verified. */
   version = -1;
   #revisions = new Map();
+  /** In the running loadVersion: the bytes of complete downloads, and those of the running one. */
+  #completedBytes = 0;
+  #partialBytes = 0;
   #chain;
   #downloadFile;
   #events;
 
-  /** `downloadFile(path, maxBytes, decodeBody)` is like that of Transport. */
+  /** `downloadFile(path, maxBytes, decodeBody, reportProgress)` is like that of Transport. */
   constructor(chain, downloadFile, events) {
     [this.#chain, this.#downloadFile, this.#events] = [chain, downloadFile, events];
   }
@@ -19,9 +22,20 @@ export class Model {
   /** Estimate the bytes to download for the latest version. Null until a version is complete. */
   computePendingBytes() {
     if (this.version < 0) return null;
-    return this.#chain.manifests
-      .slice(this.version + 1)
-      .reduce((sum, { change }) => sum + change.patch_size_bytes, 0);
+    const manifests = this.#chain.manifests.slice(this.version + 1);
+    return this.#computeRemainder(manifests.map(({ change }) => change.patch_size_bytes));
+  }
+
+  /** An upper bound of the same until a version is complete, and null afterwards. */
+  computeLoadingBytes() {
+    if (this.version >= 0) return null;
+    const { blocks } = this.#chain.descriptor.layout;
+    return this.#computeRemainder(blocks.map((block) => computeMaxPatchSize(block.parameter_count)));
+  }
+
+  #computeRemainder(sizes) {
+    const totalBytes = sizes.reduce((sum, sizeBytes) => sum + sizeBytes, 0);
+    return totalBytes && Math.max(totalBytes - this.#completedBytes - this.#partialBytes, 1);
   }
 
   /** Return the bytes of every block of `version`. Each call verifies every checksum. */
@@ -31,9 +45,11 @@ export class Model {
       const revision = this.#revisions.get(digest);
       if (!revision || computeDigest(revision) !== digest) {
         this.#revisions.set(digest, await this.#downloadRevision(version, block));
+        [this.#completedBytes, this.#partialBytes] = [this.#completedBytes + this.#partialBytes, 0];
       }
       blocks.push(this.#revisions.get(digest));
     }
+    this.#completedBytes = 0;
     if (version > this.version) {
       this.version = version;
       // A later assignment's base may be the version before this one.
@@ -61,7 +77,7 @@ export class Model {
     const parameterCount = layout.blocks[block].parameter_count;
     const digest = this.#chain.manifests[version].blocks[block];
     const { path, source, isRaw } = this.#chooseDownload(version, block, digest);
-    return this.#downloadFile(path, computeMaxPatchSize(parameterCount), (body) => {
+    const decodeBody = (body) => {
       try {
         const revision = isRaw ? body : applyPatch(body, source, parameterCount, layout.dtype);
         if (computeDigest(revision) === digest) {
@@ -74,7 +90,9 @@ export class Model {
       // If no server has a patch that applies, the next download is a full one.
       this.discardBlock(block);
       return null;
-    });
+    };
+    const reportProgress = (sizeBytes) => (this.#partialBytes = sizeBytes);
+    return this.#downloadFile(path, computeMaxPatchSize(parameterCount), decodeBody, reportProgress);
   }
 
   #chooseDownload(version, block, digest) {

@@ -5,6 +5,7 @@ import { buffer } from "node:stream/consumers";
 import { rootCertificates } from "node:tls";
 
 const STALL_MEMORY_SECONDS = 600;
+const MIN_BYTES_PER_SECOND = 32_000;
 
 /** A failed request. `status` is undefined if no complete and correct response arrived. */
 export class RequestError extends Error {
@@ -33,8 +34,8 @@ function formatCdnUrl(cdn, path) {
 export class Transport {
   #agent;
   #cdnAgent;
-  /** The servers whose latest download failed, which are tried last. */
-  #failedUrls = new Set();
+  /** By base URL, the time at which the latest download failed. For one timeout that server is tried last. */
+  #failureTimes = new Map();
   /** By origin, the time at which the latest request timed out, unless a response has followed. */
   #stallTimes = new Map();
 
@@ -85,31 +86,48 @@ export class Transport {
   /**
    * Download `path`, in two attempts at the reply's `cdn` and each of `baseUrls`. An attempt continues the previous one.
    * Return the result of `decodeBody`, which is null for a body that has the wrong digest.
+   * A slow response of the CDN or of one of `cacheUrls` counts as stalled. `reportProgress` gets the bytes held.
    */
-  async downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody, cdn) {
+  async downloadFile(baseUrls, path, maxBytes, timeoutSeconds, decodeBody, cdn, { cacheUrls, reportProgress } = {}) {
     let chunks = [];
     let size = 0;
-    const appendBody = async (response) => {
+    const slowUrls = new Set();
+    const appendBody = async (baseUrl, response) => {
       if (response.statusCode !== 206) [chunks, size] = [[], 0];
+      const isCache = baseUrl === cdn?.url || cacheUrls?.includes(baseUrl);
+      const totalBytes = size + Number(response.headers["content-length"] ?? Infinity);
+      let [sampleTime, sampleSize] = [performance.now(), size];
       for await (const chunk of response) {
         if (size + chunk.length > maxBytes) throw new Error(`the body exceeds ${maxBytes} bytes`);
         chunks.push(chunk);
         size += chunk.length;
+        reportProgress?.(size);
+        const seconds = (performance.now() - sampleTime) / 1000;
+        if (!isCache || seconds < timeoutSeconds / 2) continue;
+        if (size - sampleSize < Math.min(MIN_BYTES_PER_SECOND * seconds, totalBytes - size)) {
+          slowUrls.add(baseUrl);
+          this.#stallTimes.set(new URL(baseUrl).origin, performance.now());
+          throw new Error(`only ${size - sampleSize} bytes arrived in ${seconds.toFixed(1)} s`);
+        }
+        [sampleTime, sampleSize] = [performance.now(), size];
       }
       return Buffer.concat(chunks);
     };
     let lastError = new RequestError("no download server is known");
-    const hasFailed = (url) => this.#failedUrls.has(url) || this.hasStalled(url);
+    const minFailureTime = performance.now() - 1000 * timeoutSeconds;
+    const hasFailed = (url) => this.#failureTimes.get(url) > minFailureTime || this.hasStalled(url);
     const allUrls = cdn ? [cdn.url, ...baseUrls] : baseUrls;
     const orderedUrls = allUrls.toSorted((first, second) => hasFailed(first) - hasFailed(second));
     for (const baseUrl of orderedUrls.flatMap((url) => [url, url])) {
+      if (slowUrls.has(baseUrl)) continue;
       const isCdn = baseUrl === cdn?.url;
       const url = isCdn ? formatCdnUrl(cdn, path) : baseUrl + path;
       const options = { headers: size ? { Range: `bytes=${size}-` } : {}, timeoutSeconds, isCdn };
       try {
-        const result = decodeBody(await this.#readResponse("GET", url, options, appendBody));
+        const readBody = (response) => appendBody(baseUrl, response);
+        const result = decodeBody(await this.#readResponse("GET", url, options, readBody));
         if (result) {
-          this.#failedUrls.delete(baseUrl);
+          this.#failureTimes.delete(baseUrl);
           return result;
         }
         [chunks, size, lastError] = [[], 0, new RequestError(`${url} has the wrong digest`)];
@@ -118,7 +136,7 @@ export class Transport {
         if (error.status === 416) [chunks, size] = [[], 0];
         lastError = error;
       }
-      this.#failedUrls.add(baseUrl);
+      this.#failureTimes.set(baseUrl, performance.now());
     }
     throw lastError;
   }

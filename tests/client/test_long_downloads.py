@@ -25,8 +25,6 @@ from tests.client.test_concurrent_jobs import OPEN_JOBS, invite_client
 from tests.client.test_machine import start_measured_client
 from tests.support.cluster import wait_until
 
-pytestmark = pytest.mark.xfail(strict=True, reason="downloads assume a small file, one job and one long process")
-
 CONTENT = bytes(range(256)) * 4000
 ASSET = Asset("model.gguf", compute_digest(CONTENT), len(CONTENT))
 DOWNLOAD = Download(kind="blob", digest=ASSET.digest, max_size_bytes=ASSET.size_bytes)
@@ -197,6 +195,15 @@ def test_client_without_a_usable_rate_leaves_each_slow_cache(measured_rate):
         driver.end(ops.FetchBlob, error=UnavailableError("far below the usual rate"))
     driver.end(ops.Sleep)
     assert not driver.get_running(ops.FetchBlob).is_from_cache
+
+
+def test_client_that_is_as_slow_at_an_aggregator_stays_with_the_cache():
+    driver = Driver(create_asset_chain())
+    driver.manual_types += (ops.FetchBlob,)
+    driver.start().feed(ops.TransferMeasured(False, 100_000, 10.0))
+    driver.announce(0, download_urls=CACHE_URLS, fleet_rates=LinkRates(1e8, 1e8))
+    fetch = driver.get_running(ops.FetchBlob)
+    assert fetch.is_from_cache and fetch.usual_rate == 10_000
 
 
 def test_upload_rate_derived_from_a_slow_downlink_prevents_only_three_rounds():

@@ -11,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Budget } from "../../examples/javascript/budget.mjs";
 import { computeDigest } from "../../examples/javascript/chain.mjs";
 import { Client } from "../../examples/javascript/client.mjs";
+import { Model } from "../../examples/javascript/model.mjs";
 import { readProfile } from "../../examples/javascript/profile.mjs";
 import { readRecord } from "../../examples/javascript/record.mjs";
 import { Transport } from "../../examples/javascript/transport.mjs";
@@ -213,4 +214,54 @@ test("a CDN gets no token, and its failures are retried at an aggregator", OPTIO
     await transport.downloadFile([url], "/v1/revisions/ab/full", 100, 10, decodeBody, { url: cdnUrl, query: "q=1" });
     assert.deepEqual(requests[0], ["/v1/cdn/revisions_ab_full?q=1", undefined]);
   }
+});
+
+test("a CDN that has failed is used again after one timeout", OPTIONS, async (context) => {
+  let [time, cdnReply] = [0, [503, Buffer.from("outage")]];
+  context.mock.method(performance, "now", () => time);
+  const url = await startServer(context, () => [200, Buffer.from("aggregator")]);
+  const cdn = { url: await startServer(context, () => cdnReply), query: "q=1" };
+  const transport = new Transport(PROFILE);
+  context.after(() => transport.closeConnections());
+  const servers = [];
+  for (time of [0, 29_000, 31_000]) {
+    servers.push(await transport.downloadFile([url], "/v1/blobs/ab", 100, 30, String, cdn));
+    cdnReply = [200, Buffer.from("cdn")];
+  }
+  assert.deepEqual(servers, ["aggregator", "aggregator", "cdn"]);
+});
+
+test("a slow cache is left for an aggregator", OPTIONS, async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => (time += 20_000));
+  const url = await startServer(context, () => [200, Buffer.from("aggregator")]);
+  const cacheUrl = await startServer(context, (request, response) => {
+    response.setHeader("Content-Length", 10 ** 6);
+    response.end = () => response.write("x");
+    return [200, Buffer.alloc(0)];
+  });
+  const transport = new Transport(PROFILE);
+  context.after(() => transport.closeConnections());
+  const options = { cacheUrls: [cacheUrl] };
+  const body = await transport.downloadFile([cacheUrl, url], "/v1/blobs/ab", 10 ** 6, 30, String, null, options);
+  assert.equal(body, "aggregator");
+  assert.ok(transport.hasStalled(cacheUrl));
+});
+
+test("loading_bytes falls within a file and between files", OPTIONS, async () => {
+  const bodies = [Buffer.alloc(200, 1), Buffer.alloc(200, 2)];
+  const layout = { blocks: bodies.map(() => ({ parameter_count: 100 })) };
+  const chain = { descriptor: { layout, spec: { download: "raw" } }, manifests: [{ blocks: bodies.map(computeDigest) }] };
+  const counts = [];
+  const downloadFile = async (path, maxBytes, decodeBody, reportProgress) => {
+    for (const sizeBytes of [50, 200]) {
+      reportProgress(sizeBytes);
+      counts.push(model.computeLoadingBytes());
+    }
+    return decodeBody(bodies.shift());
+  };
+  const model = new Model(chain, downloadFile, { emit() {} });
+  await model.loadVersion(0);
+  assert.deepEqual(counts, [382, 232, 182, 32]);
+  assert.deepEqual([model.computeLoadingBytes(), model.computePendingBytes()], [null, 0]);
 });

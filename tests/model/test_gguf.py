@@ -203,7 +203,6 @@ def test_seeded_store_reads_the_file_in_place_and_notices_a_change(checkpoint, t
 
 @pytest.mark.parametrize("error_number", [errno.ENOTCONN, errno.ESTALE, errno.ENODEV, errno.ELOOP])
 @pytest.mark.parametrize("failing_call", ["open", "read"])
-@pytest.mark.xfail(strict=True, reason="only some errors count as a lost link target")
 def test_seeded_file_on_a_lost_file_system_counts_as_corrupt(
     checkpoint, tmp_path, monkeypatch, error_number, failing_call
 ):
@@ -229,7 +228,6 @@ def test_seeded_file_on_a_lost_file_system_counts_as_corrupt(
     assert files.digests.isdisjoint(digests)
 
 
-@pytest.mark.xfail(strict=True, reason="the store knows the blocks of one GGUF file")
 async def test_trained_values_on_a_gguf_file_survive_a_job_on_another_model(checkpoint, tmp_path):
     path = write_gguf(checkpoint, tmp_path / "model.gguf")
     model = import_checkpoint(path, compute_chunks_digest)

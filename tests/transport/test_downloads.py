@@ -103,7 +103,6 @@ async def test_stalled_reader_is_disconnected(servers, source, monkeypatch):
     await wait_until(lambda: node.metrics.get_sample_value("fedlap_http_connections") == 0)
 
 
-@pytest.mark.xfail(strict=True, reason="only bytes handed to the kernel are progress")
 async def test_draining_send_buffer_is_progress(tmp_path, monkeypatch):
     """The transfer hands no byte to the kernel, while the peer reads before each of the first 20 checks."""
     check_count, (sender, receiver) = 0, socket.socketpair()

@@ -93,6 +93,7 @@ class Client:
             time.time(),
             self._tokens is not None and self._tokens.is_renewal_pending,
             self._device.get_task_end_time(),
+            self._executor.get_download_progress(),
         )
         try:
             for action in self._machine.handle(event, snapshot):

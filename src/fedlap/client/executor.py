@@ -54,6 +54,10 @@ class Executor:
         self._feed_input = feed_input
         self._tokens = tokens
         self._download_tuner, self._upload_tuner = ConnectionTuner(), ConnectionTuner()
+        self._download_attempt: DownloadAttempt | None = None
+
+    def get_download_progress(self) -> ops.DownloadProgress | None:
+        return self._download_attempt.get_progress() if self._download_attempt else None
 
     async def execute(self, operation: ops.Operation) -> object:
         started_at = time.monotonic()
@@ -91,11 +95,12 @@ class Executor:
             case ops.FindNearestSite():
                 return await find_nearest_site(self._http, operation.urls, operation.timeout_seconds)
             case ops.FetchBlob():
-                attempt = DownloadAttempt(
+                attempt = self._download_attempt = DownloadAttempt(
                     operation, self._http, await self._store.open_download(operation.download)
                 )
                 # A patch is too short for a probe, and the loss that limits uploads usually limits downloads.
                 await attempt.run(self._download_tuner, self._upload_tuner.proven_count, *reporters)
+                self._download_attempt = None
                 await reach_step("install.block_verified", operation.download.version)
             case ops.SendUpdate():
                 reply = await UploadAttempt(operation, self._http, self._upload_tuner).run(*reporters)

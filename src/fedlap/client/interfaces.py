@@ -155,6 +155,7 @@ class InactiveJob(Message, frozen=True):
     job_id: str
     descriptor_digest: Digest
     blob_digests: frozenset[Digest] = frozenset()
+    """The blobs to keep, and the missing ones of version 0, whose unfinished downloads are kept."""
     stale_blocks: frozenset[Count] = frozenset()
     contributed_rounds: Count = 0
     declined_unix_time: float | None = None
@@ -196,6 +197,8 @@ class ClientRecord(Message, frozen=True):
     inactive_jobs: tuple[InactiveJob, ...] = ()
     unanswered_rounds: frozenset[Count] = frozenset()
     """Of the same job as stale_blocks: the rounds whose update an aggregator may have refused as stale."""
+    uncached_digests: tuple[Digest, ...] = ()
+    """Blobs whose download has failed at the caches, and is completed from the aggregators."""
 
 
 class ModelStore(Protocol):
@@ -229,7 +232,10 @@ class ModelStore(Protocol):
         """The store may keep a blob from which it builds one that stays."""
 
     async def open_download(self, download: Download) -> DownloadSink:
-        """Return the sink of the unfinished download if it equals `download`, else replace that sink."""
+        """Return the sink of the unfinished download if it equals `download`, else replace that sink.
+
+        The store may keep the replaced bytes, and continue them when their download is opened again.
+        """
 
     def get_unfinished_download(self) -> Download | None: ...
 

@@ -30,6 +30,7 @@ class FileValues:
 
     def __init__(self, path: Path, offset_bytes: int = 0) -> None:
         self._name, self.offset_bytes = path.name, offset_bytes
+        self._is_link = os.path.islink(path)
         with convert_read_errors(path.name):
             self.file = path.open("rb", buffering=0)
         weakref.finalize(self, self.file.close)
@@ -43,7 +44,7 @@ class FileValues:
     def read_bytes(self, offset: int, output: Bytes) -> None:
         """A bad sector or a truncation fails a read, but would end the process through a mapping."""
         buffer = output.data
-        with convert_read_errors(self._name):
+        with convert_read_errors(self._name, self._is_link):
             while buffer:
                 if not (size_bytes := os.preadv(self.file.fileno(), [buffer], offset)):
                     raise IntegrityError(f"blob {self._name} ends at offset {offset}")

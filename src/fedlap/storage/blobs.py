@@ -24,7 +24,7 @@ _WRITEBACK_BYTES = 8 * 2**20
 _READ_BYTES = 2 * 2**20
 # A bad sector, and the errors of ext4, XFS and Btrfs for a failed checksum or an inconsistent structure.
 CORRUPTION_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
-_PATH_ERRORS = (PermissionError, IsADirectoryError, NotADirectoryError)
+_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 Fingerprint = tuple[int, int, int]
 
@@ -34,15 +34,19 @@ def get_fingerprint(status: os.stat_result) -> Fingerprint:
 
 
 @contextlib.contextmanager
-def convert_read_errors(digest: str) -> Iterator[None]:
-    """Raise NotFoundError if the blob's file is missing, and IntegrityError if the disk cannot return it."""
+def convert_read_errors(digest: str, is_link: bool = False) -> Iterator[None]:
+    """Raise NotFoundError if the blob's file is missing, and IntegrityError if the disk cannot return it.
+
+    `is_link` states that the file was opened through a link. The error of a read does not name the path.
+    """
     try:
         yield
     except FileNotFoundError:
         raise NotFoundError(f"blob {digest} does not exist") from None
     except OSError as error:
         # The target of a link belongs to another program, which can withdraw it in other ways too.
-        is_target_lost = isinstance(error, _PATH_ERRORS) and os.path.islink(error.filename or "")
+        is_link = is_link or os.path.islink(error.filename or "")
+        is_target_lost = is_link and error.errno not in _RESOURCE_ERRNOS
         if error.errno not in CORRUPTION_ERRNOS and not is_target_lost:
             raise
         raise IntegrityError(f"blob {digest} is unreadable: {error.strerror}") from error
@@ -56,7 +60,7 @@ def compute_file_digest(path: Path) -> str:
 def verify_file(path: Path, digest: str) -> bool:
     """Return whether `path` exists, is readable and matches `digest`, in constant memory."""
     try:
-        with convert_read_errors(digest):
+        with convert_read_errors(digest, os.path.islink(path)):
             return compute_file_digest(path) == digest
     except (IntegrityError, NotFoundError):
         return False

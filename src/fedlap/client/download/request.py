@@ -13,7 +13,7 @@ from fedlap.client.events import DownloadEnded, Observer
 from fedlap.client.interfaces import DownloadSink
 from fedlap.client.parts import transfer_parts
 from fedlap.client.state.links import ConnectionTuner, RateMonitor
-from fedlap.client.state.operations import FetchBlob, TransferMeasured
+from fedlap.client.state.operations import DownloadProgress, FetchBlob, TransferMeasured
 from fedlap.protocol.cdn import format_cdn_path
 from fedlap.protocol.errors import IntegrityError, UnauthenticatedError, UnavailableError
 from fedlap.transport.http_client import HttpClient
@@ -29,11 +29,17 @@ class DownloadAttempt:
         self._sink = sink
         self._size_bytes = 0
         self._received_bytes = 0
+        self._finishing_bytes = 0
+        """The body's size while the sink verifies it."""
         self._chunks: dict[int, bytes] = {}
         """Received data by offset, until the sink has all bytes before it."""
         self._write_lock = asyncio.Lock()
         # The clock runs from the first response headers to the last byte: it excludes a hold and a stall.
         self._started_at = self._received_at = 0.0
+
+    def get_progress(self) -> DownloadProgress:
+        size_bytes = self._finishing_bytes or self._sink.size_bytes
+        return DownloadProgress(self._fetch.download, size_bytes, self._size_bytes)
 
     async def run(
         self,
@@ -54,6 +60,7 @@ class DownloadAttempt:
                 await transfer_parts(ranges, self._receive_part, tuner, min_connection_count)
             elif not is_split:
                 tuner.record_part(self._received_bytes, self._received_at - self._started_at, 1)
+            self._finishing_bytes = sink.size_bytes
             await sink.finish()
             is_complete = True
         except UnauthenticatedError as error:
@@ -61,8 +68,10 @@ class DownloadAttempt:
                 raise
             raise UnavailableError(f"{fetch.url}, which gets no token, requires one: {error}") from None
         finally:
+            self._finishing_bytes = 0
             size_bytes, duration_seconds = self._received_bytes, time.monotonic() - started_at
-            report_rate(TransferMeasured(False, size_bytes, self._received_at - self._started_at))
+            body_seconds = self._received_at - self._started_at
+            report_rate(TransferMeasured(False, size_bytes, body_seconds, is_from_cache=fetch.is_from_cache))
             report_event(DownloadEnded(fetch.download, fetch.url, size_bytes, duration_seconds, is_complete))
 
     async def _receive_first_part(self, stop: int | None) -> None:

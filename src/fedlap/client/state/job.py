@@ -278,13 +278,11 @@ class JobState:
             deferred_block = job.get_block(version + 1)
         version = assignment.base_version if assignment else version
         reference_versions = self._evaluations.list_reference_versions()
-        return SyncTarget(
-            version, deferred_block, self.pacer.download_rate.bytes_per_second, reference_versions
-        )
+        usual_rate, cache_rate = self.pacer.download_rate.bytes_per_second, self.pacer.estimate_cache_rate()
+        return SyncTarget(version, deferred_block, usual_rate, reference_versions, cache_rate)
 
     def count_pending_bytes(self, snapshot: ops.Snapshot) -> int:
-        plans = self.sync.list_plans(self._choose_target(None), snapshot.blob_digests)
-        return sum(plan.size_bytes for plan in plans)
+        return self.sync.count_missing_bytes(self._choose_target(None), snapshot)
 
     # Rounds
 

@@ -109,6 +109,8 @@ class ClientMachine:
                     rate.record_progress(event.size_bytes, event.duration_seconds)
                 else:
                     rate.add_sample(event.size_bytes, event.duration_seconds, event.is_whole_body)
+                if not (event.is_upload or event.is_from_cache):
+                    job.pacer.aggregator_rate.add_sample(event.size_bytes, event.duration_seconds, False)
             case ops.AvailabilityChanged():
                 self._is_available = event.is_available
                 if not event.is_available and self.phase != "loading":
@@ -122,6 +124,8 @@ class ClientMachine:
             ):
                 job.apply_answer(event.update, event.reply)
             case ops.ShutdownRequested():
+                if job is not None:
+                    job.sync.record_interruption(snapshot, self._servers)
                 self._enter_phase("stopped")
                 self._saving = None
         self._advance(snapshot)
@@ -248,6 +252,7 @@ class ClientMachine:
                 self._ending_digest = self._record.ending_digest
                 self._refused_credential_digest = self._record.refused_credential_digest
                 self._inactive_jobs = InactiveJobs(self._record.inactive_jobs)
+                self._servers.uncached_digests = self._record.uncached_digests
                 self._idle_schedule.restore_check_in(self._record.next_check_in)
                 if seconds := self._idle_schedule.get_remaining_seconds(snapshot.unix_time):
                     logger.info("the service has asked for the next check-in in %.0f s", seconds)
@@ -432,6 +437,8 @@ class ClientMachine:
 
     def _leave(self, snapshot: ops.Snapshot, sleep_seconds: float, should_release: bool = False) -> None:
         """Stop all work, close the connections, and sleep."""
+        if self.job is not None:
+            self.job.sync.record_interruption(snapshot, self._servers)
         self._enter_phase("leaving", ops.CloseConnections())
         self._sleep_seconds = sleep_seconds
         if should_release:
@@ -484,6 +491,7 @@ class ClientMachine:
             refused_credential_digest=self._refused_credential_digest,
             next_check_in=self._idle_schedule.next_check_in,
             inactive_jobs=self._inactive_jobs.jobs,
+            uncached_digests=self._servers.uncached_digests,
         )
         if job is not None:
             record = replace(

@@ -54,6 +54,8 @@ class SyncTarget:
     usual_rate: float | None = None
     reference_versions: tuple[int, ...] = ()
     """They are kept, and downloaded in this order while nothing else needs the link."""
+    cache_rate: float | None = None
+    """It replaces usual_rate for a download from a cache."""
 
 
 class ModelSync:
@@ -110,6 +112,27 @@ class ModelSync:
         plans = plan_catch_up(self._chain, target.version, stored, self.stale_blocks, mismatched)
         return [plan for plan in plans if plan.download.block != target.deferred_block]
 
+    def count_missing_bytes(self, target: SyncTarget, snapshot: Snapshot) -> int:
+        """Return an estimate that falls with every received byte, and is 0 only if no download remains."""
+        plans, progress = self.list_plans(target, snapshot.blob_digests), snapshot.download_progress
+        missing_bytes = sum(plan.size_bytes for plan in plans)
+        if progress is None or not self._is_useful(progress.download, target, snapshot.blob_digests):
+            return missing_bytes
+        download = progress.download
+        for plan in plans:
+            if plan.download == download or plan.download.block == download.block >= 0:
+                # The body may be longer than the plan's estimate.
+                total_bytes = max(progress.total_bytes, progress.size_bytes, plan.size_bytes, 1)
+                return max(missing_bytes - progress.size_bytes * plan.size_bytes // total_bytes, 1)
+        return missing_bytes
+
+    def record_interruption(self, snapshot: Snapshot, servers: ServerDirectory) -> None:
+        """A task that is shorter than the stall timeout ends before a silent cache has failed."""
+        fetch, progress = self.operation, snapshot.download_progress
+        is_unanswered = progress is not None and not progress.total_bytes
+        if isinstance(fetch, FetchBlob) and fetch.is_from_cache and is_unanswered:
+            servers.bypass_caches(fetch.download.digest)
+
     def evict_blobs(self, stored: Set[str]) -> Set[str]:
         """Return what a full disk should lose: stale blocks, other jobs' models, and the references."""
         chain, self._keeps_references = self._chain, False
@@ -130,7 +153,10 @@ class ModelSync:
         if version > 1:
             digests -= set(chain.manifests[version - 1].blocks).difference(*list_bases(chain))
             digests.update(chain.manifests[version].blocks)
-        return frozenset(digests & stored)
+        # The store keeps unfinished downloads of these.
+        base_digests = {asset.digest for asset in chain.descriptor.layout.client_assets}
+        base_digests.update(*(manifest.blocks for manifest in chain.manifests[:1]))
+        return frozenset(digests & stored | base_digests - stored)
 
     def start_resync(self, reason: ResyncReason, blocks: Collection[int] = ()) -> None:
         """Download `blocks` in full. For any reason but "stale", verify the store first."""
@@ -183,6 +209,7 @@ class ModelSync:
             case FetchBlob(download=download):
                 self._failure_count, self._has_garbage = 0, True
                 self._backoff.reset()
+                servers.permit_caches(download.digest)
                 del self._mismatch_counts[download.block]
                 if self._resync and self._is_block_replaced(download):
                     self.stale_blocks -= {download.block}
@@ -256,19 +283,20 @@ class ModelSync:
         if self._retry_delay_seconds:
             delay_seconds, self._retry_delay_seconds = self._retry_delay_seconds, 0.0
             return Sleep(delay_seconds)
-        if (url := servers.choose_download_url(snapshot.now, self._failure_count)) is None:
+        url = servers.choose_download_url(snapshot.now, self._failure_count, plan.download.digest)
+        if url is None:
             return None
         # A server may need longer than the stall timeout to build a jump patch.
         timeout_factor = min(1 + self._failure_count, _MAX_TIMEOUT_FACTOR)
-        can_move = self._failure_count == 0 and servers.has_alternative(url, snapshot.now)
         timeout_seconds = timeout_factor * servers.stall_timeout_seconds
-        usual_rate = target.usual_rate if can_move else None
+        usual_rate = None if self._failure_count else target.usual_rate
+        usual_rate = target.cache_rate if servers.is_cache(url) else usual_rate
         return FetchBlob(
             plan.download,
             url,
             timeout_seconds,
             plan.size_bytes,
-            usual_rate,
+            usual_rate if servers.has_alternative(url, snapshot.now) else None,
             servers.is_cache(url),
             servers.get_cdn_query(url),
         )
@@ -296,6 +324,10 @@ class ModelSync:
     ) -> None:
         self._failure_count += 1
         servers.record_failure(fetch.url, snapshot.now, error, self._failure_count)
+        if isinstance(error, IntegrityError):
+            logger.warning("the download %s%s is discarded: %s", fetch.url, fetch.download.path, error)
+        if isinstance(error, IntegrityError) or self._failure_count >= len(servers.list_cache_urls()):
+            servers.bypass_caches(fetch.download.digest)
         if self._failure_count > 1 or servers.choose_download_url(snapshot.now) == fetch.url:
             retry_after_seconds = getattr(error, "retry_after_seconds", None)
             self._retry_delay_seconds = self._backoff.compute_delay(retry_after_seconds)

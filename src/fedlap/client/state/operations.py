@@ -24,6 +24,14 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import Enrolment
 
 
+class DownloadProgress(NamedTuple):
+    download: Download
+    size_bytes: int
+    """The bytes that the store holds, including those of earlier attempts."""
+    total_bytes: int
+    """0 until the server has answered."""
+
+
 class Snapshot(NamedTuple):
     """The clocks and the store's index at the time of an input."""
 
@@ -34,6 +42,8 @@ class Snapshot(NamedTuple):
     is_renewal_pending: bool = False
     """refresh_token may still replace a refused credential."""
     task_end_time: float = float("inf")
+    download_progress: DownloadProgress | None = None
+    """Of the latest FetchBlob, unless that has succeeded."""
 
 
 class Operation(msgspec.Struct, eq=False):
@@ -223,6 +233,7 @@ class TransferMeasured(NamedTuple):
     duration_seconds: float
     is_whole_body: bool = False
     is_running: bool = False
+    is_from_cache: bool = False
 
 
 class UploadAnswered(NamedTuple):

@@ -16,6 +16,8 @@ _ASSUMED_UPLINK_FACTOR = 0.5
 _UNMEASURED_RATE_SHARE = 0.5
 # Without that either, it reserves this share of the round's transfer_seconds for the upload.
 _UNMEASURED_UPLOAD_SHARE = 0.25
+# In bytes per second: 1 Mbit/s.
+_MIN_EXPECTED_CACHE_RATE = 125_000.0
 _MIN_SAMPLE_BYTES = 24 * 1024
 _MIN_SAMPLE_SECONDS = 1.0
 _OUTLIER_FACTOR = 3.0
@@ -133,6 +135,8 @@ class Pacer:
         self._scheme = scheme
         self.upload_rate = RateEstimator()
         self.download_rate = RateEstimator()
+        self.aggregator_rate = RateEstimator()
+        """Of the downloads without a cache."""
         self.pace: PaceReport | None = None
         self.finished_pace: PaceReport | None = None
         self._expected_steps = job.spec.local_steps
@@ -146,6 +150,7 @@ class Pacer:
         self._finish_seconds = 0.0
         self._encode_seconds: tuple[float, ...] = ()
         self._started_at = 0.0
+        self._was_reset = False
         self.fleet_rates: LinkRates | None = None
         self.install_seconds = 0.0
         """From the announcement of the latest installed version until its install."""
@@ -180,9 +185,15 @@ class Pacer:
 
     def reset_estimates(self) -> None:
         """Forget the estimates that only a trained round can correct."""
-        self.upload_rate = RateEstimator()
+        self.upload_rate, self._was_reset = RateEstimator(), True
         self.step_seconds = self._finish_seconds = self._min_lead_seconds = 0.0
         self._encode_seconds = ()
+
+    def estimate_cache_rate(self) -> float:
+        """Return the download rate to expect of a cache. download_rate may be that of a slow cache."""
+        fleet_rate = _UNMEASURED_RATE_SHARE * self.fleet_rates.download if self.fleet_rates else 0.0
+        aggregator_rate = self.aggregator_rate.bytes_per_second or max(fleet_rate, _MIN_EXPECTED_CACHE_RATE)
+        return max(self.download_rate.bytes_per_second or 0.0, aggregator_rate)
 
     def compute_stop_time(self, block: int, deadline: float, transfer_seconds: float | None) -> float:
         """Return the latest end of training after which the upload is in time.
@@ -200,6 +211,9 @@ class Pacer:
         )
         if self._estimate_upload_rate() is None:
             reserved_seconds += _UNMEASURED_UPLOAD_SHARE * max((transfer_seconds or 0.0) - delay_seconds, 0.0)
+        elif self._was_reset and self.upload_rate.expected_rate is None:
+            # Only an upload corrects a rate that is derived from downloads, so it must not prevent the round.
+            reserved_seconds = min(reserved_seconds, transfer_seconds or 0.0)
         return deadline - self._finish_seconds - reserved_seconds
 
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:

@@ -14,6 +14,7 @@ logger = logging.getLogger(__name__)
 _AVOIDANCE_STALL_TIMEOUTS = 4
 _FAILURES_PER_WARNING = 4
 _MEASUREMENT_SECONDS = 5.0
+_MAX_UNCACHED_DIGEST_COUNT = 16
 
 
 def defer_failed_sites(
@@ -42,6 +43,8 @@ class ServerDirectory:
         """The nearest one at the last measurement, unless it has no capacity for this client."""
         self.aggregator_list_version = 0
         """Number of aggregator lists received. Only a list from after an answer can contradict it."""
+        self.uncached_digests: tuple[str, ...] = ()
+        """See ClientRecord."""
 
     @property
     def aggregator_urls(self) -> list[str]:
@@ -81,12 +84,23 @@ class ServerDirectory:
         url = self._choose_url(self.aggregator_urls, now)
         return self._aggregators[url] if url else None
 
-    def choose_download_url(self, now: float, failure_count: int = 0) -> str | None:
-        """`failure_count` is the number of consecutive failures of the download."""
-        cache_urls = [self._cdn.url] if self._cdn else []
-        cache_urls += sorted(self._download_urls, key=self._compute_rank)
+    def list_cache_urls(self) -> list[str]:
+        """Return them in this client's order of preference."""
+        return [*([self._cdn.url] if self._cdn else []), *sorted(self._download_urls, key=self._compute_rank)]
+
+    def bypass_caches(self, digest: str) -> None:
+        """Complete the blob `digest` from the aggregators, also after a restart or a change of job."""
+        if self.list_cache_urls() and digest not in self.uncached_digests:
+            self.uncached_digests = (*self.uncached_digests, digest)[-_MAX_UNCACHED_DIGEST_COUNT:]
+
+    def permit_caches(self, digest: str) -> None:
+        self.uncached_digests = tuple(item for item in self.uncached_digests if item != digest)
+
+    def choose_download_url(self, now: float, failure_count: int = 0, digest: str = "") -> str | None:
+        """`failure_count` is the number of consecutive failures of downloads."""
+        cache_urls = self.list_cache_urls()
         # A cache that keeps sending a corrupt prefix would fail every aggregator's continuation of it.
-        if failure_count >= len(cache_urls):
+        if failure_count >= len(cache_urls) or digest in self.uncached_digests:
             cache_urls = []
         return self._choose_url([*cache_urls, *self._aggregators], now)
 

@@ -1,6 +1,6 @@
-"""The unfinished download on disk."""
+"""The unfinished downloads on disk."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from pathlib import Path
 
 from fedlap.client.interfaces import Download
@@ -9,6 +9,35 @@ from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundEr
 from fedlap.storage.blobs import convert_read_errors
 
 _BUFFER_BYTES = 256 * 1024
+_MAX_SUSPENDED_COUNT = 3
+
+
+class SuspendedBodies:
+    """The unfinished downloads of assets and of version 0 that another download has replaced. Blocks."""
+
+    def __init__(self, body_path: Path) -> None:
+        self._body_path = body_path
+
+    def replace_body(self, previous: Download | None, download: Download) -> None:
+        """Suspend the body of `previous`, and restore that of `download`. The largest bodies are kept."""
+        if previous is not None and previous.version <= 0 and self._body_path.exists():
+            self._body_path.replace(self._get_path(previous))
+        self._body_path.unlink(missing_ok=True)
+        if (path := self._get_path(download)).exists():
+            path.replace(self._body_path)
+        for path in sorted(self._list_paths(), key=lambda path: -path.stat().st_size)[_MAX_SUSPENDED_COUNT:]:
+            path.unlink()
+
+    def retain_bodies(self, digests: Container[str]) -> None:
+        for path in self._list_paths():
+            if path.name.split(".")[1] not in digests:
+                path.unlink()
+
+    def _get_path(self, download: Download) -> Path:
+        return self._body_path.with_name(f"body.{download.digest}.{download.path.rpartition('/')[2]}")
+
+    def _list_paths(self) -> list[Path]:
+        return list(self._body_path.parent.glob(f"body.{'[0-9a-f]' * 64}.*"))
 
 
 class FileSink:

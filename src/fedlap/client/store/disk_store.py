@@ -8,7 +8,7 @@
     .fedlap/seed  a link to the GGUF file of `client seed`
     .fedlap/jobs/ the records of all jobs
     manifests/ the verified manifests, by digest
-    download/  the unfinished download
+    download/  the unfinished download, and those of base models that it has interrupted
     updates/   updates whose round is open
     assets/    links to the assets, under their file names; .fedlap/assets/ if a user's files are there
 
@@ -17,6 +17,7 @@ One thread makes all changes to blobs and to job.json, in order, so cancellation
 
 import asyncio
 import contextlib
+import errno
 import logging
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Set
@@ -36,7 +37,7 @@ from fedlap.client.interfaces import (
     StoredJob,
 )
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
-from fedlap.client.store.disk_download import FileSink
+from fedlap.client.store.disk_download import FileSink, SuspendedBodies
 from fedlap.client.store.disk_updates import UpdateDirectory
 from fedlap.client.store.foreign_files import clear_asset_directory, require_no_foreign_records
 from fedlap.client.store.job_records import JobRecord, JobRecords
@@ -86,6 +87,9 @@ class DiskStore:
         self._jobs = JobRecords(directory)
         self._saved_manifest_digests: set[str] = set()
         self._sink: FileSink | None = None
+        self._suspended_bodies = SuspendedBodies(directory / "download/body")
+        self._inactive_digests: Set[str] = frozenset()
+        """InactiveJob.blob_digests of all jobs in the record."""
         self._executor = ThreadPoolExecutor(1, "fedlap-store")
 
     def __enter__(self) -> Self:
@@ -104,7 +108,20 @@ class DiskStore:
     async def run_in_order(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         """Run `function` on the store's thread. It runs to its end even if the caller is cancelled."""
         future = asyncio.wrap_future(self._executor.submit(function, *arguments))
-        return await asyncio.shield(future)
+        with self._free_space_if_full():
+            return await asyncio.shield(future)
+
+    @contextlib.contextmanager
+    def _free_space_if_full(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                self._executor.submit(self._suspended_bodies.retain_bodies, ())
+            raise
+
+    def _set_inactive_digests(self, record: ClientRecord) -> None:
+        self._inactive_digests = {digest for job in record.inactive_jobs for digest in job.blob_digests}
 
     async def load_job(self) -> StoredJob | None:
         return await self.run_in_order(self._read_job)
@@ -116,9 +133,11 @@ class DiskStore:
         await self.run_in_order(self._write_job, job, list(job.chain.digests))
 
     async def load_record(self) -> ClientRecord:
-        return await self.run_in_order(self._read_record)
+        self._set_inactive_digests(record := await self.run_in_order(self._read_record))
+        return record
 
     async def save_record(self, record: ClientRecord) -> None:
+        self._set_inactive_digests(record)
         data = encode_with_checksum(_RecordFile(record, 3))
         await self.run_in_order(self._write_record, data, record.ledger.spent_cost < UNKNOWN_COST)
 
@@ -144,7 +163,8 @@ class DiskStore:
         return sink.download if sink is not None and sink.size_bytes else None
 
     async def save_update(self, update: PendingUpdate) -> PendingUpdate:
-        return await self._updates.save_update(update)
+        with self._free_space_if_full():
+            return await self._updates.save_update(update)
 
     async def load_updates(self) -> Sequence[PendingUpdate]:
         return await asyncio.to_thread(self._updates.load_updates)
@@ -170,10 +190,12 @@ class DiskStore:
 
     def _open_sink(self, download: Download) -> FileSink:
         if self._sink is None or self._sink.download != download:
-            self._sink, directory = None, self._directory / "download"
+            previous, self._sink, directory = self._sink, None, self._directory / "download"
             directory.mkdir(exist_ok=True)
-            for name in ("download.json", "body"):
-                (directory / name).unlink(missing_ok=True)
+            if previous is not None and previous.size_bytes:
+                previous.append_to_file(previous.take_buffer())
+            (directory / "download.json").unlink(missing_ok=True)
+            self._suspended_bodies.replace_body(previous.download if previous else None, download)
             (directory / "download.json").write_bytes(encode_with_checksum(download))
             self._sink = FileSink(self._files, self.run_in_order, download, directory / "body")
         return self._sink
@@ -215,6 +237,10 @@ class DiskStore:
 
     def _read_job(self) -> StoredJob | None:
         self._files.load_index()
+        for record in self._jobs.iterate_records(self._files.digests):
+            with contextlib.suppress(FedlapError):
+                chain = ManifestChain(self.blobs.read_blob(record.descriptor_digest))
+                self._files.add_layout(chain.descriptor.layout)
         with contextlib.suppress(NotFoundError, IntegrityError):
             download, _ = read_checked_file(self._directory / "download/download.json", Download)
             self._sink = FileSink(self._files, self.run_in_order, download, self._directory / "download/body")
@@ -296,3 +322,6 @@ class DiskStore:
         self._mark_superseded_revisions(job)
         if is_new_job:
             self._delete_unused_manifests()
+        digests = {asset.digest for asset in job.chain.descriptor.layout.client_assets}
+        digests.update(self._inactive_digests, *(manifest.blocks for manifest in job.chain.manifests[:1]))
+        self._suspended_bodies.retain_bodies(digests - self._files.digests)

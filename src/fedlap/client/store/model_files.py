@@ -39,7 +39,9 @@ class ModelFiles:
         self._entries: dict[str, tuple[Path, ValuesHeader]] = {}
         """The files of trained values, by the digest of their revision."""
         self._file_blocks: dict[str, tuple[str, ModelBase, BlockLayout]] = {}
-        """By digest, the blocks that the job's GGUF file holds, each with the digest of that file."""
+        """By digest, the blocks that the stored jobs' GGUF files hold, each with the digest of its file."""
+        self._selected_blocks: tuple[str, ...] = ()
+        """Those of the current job."""
         self._lock = threading.Lock()
 
     def load_index(self) -> None:
@@ -56,16 +58,22 @@ class ModelFiles:
         self._entries = entries
         self._update_digests()
 
+    def add_layout(self, layout: ModelLayout) -> None:
+        """Read the blocks of `layout` from its GGUF file, if any, until delete_blobs names them."""
+        if (base := layout.base) and base.file:
+            blocks = zip(base.blocks, layout.blocks, strict=True)
+            self._file_blocks |= {digest: (base.file.digest, base, block) for digest, block in blocks}
+        self._update_digests()
+
     def select_layout(self, layout: ModelLayout) -> None:
         """Use the GGUF file of the job with `layout`, if any, and delete trained values without a base."""
-        self._file_blocks = {}
+        self._selected_blocks = ()
         if (base := layout.base) and base.file:
             self.seed_link.link_blob(base.file, self.blobs)
-            blocks = zip(base.blocks, layout.blocks, strict=True)
-            self._file_blocks = {digest: (base.file.digest, base, block) for digest, block in blocks}
-        self._update_digests()
+            self._selected_blocks = base.blocks
+        self.add_layout(layout)
         for digest, (_, header) in list(self._entries.items()):
-            if digest not in self.digests and header.base_digest not in self._file_blocks:
+            if digest not in self.digests and header.base_digest not in self._selected_blocks:
                 self._replace_entry(digest, None)
 
     def open_revision(self, digest: str, parameter_count: int) -> Revision:
@@ -151,8 +159,12 @@ class ModelFiles:
             self._replace_entry(digest, None)
             self.blobs.delete_blob(digest)
         for digest in digests & self._file_blocks.keys():
+            if (file_digest := self._file_blocks[digest][0]) in digests:
+                continue
             # A block that an intact file does not give is downloaded in full.
-            if not self.verify_blob(digest) and self.blobs.verify_blob(self._file_blocks[digest][0]):
+            if digest not in self._selected_blocks or (
+                not self.verify_blob(digest) and self.blobs.verify_blob(file_digest)
+            ):
                 del self._file_blocks[digest]
         self._update_digests()
 

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import socket
+import sys
+import termios
 from collections.abc import Callable
 from typing import ClassVar
 
@@ -41,14 +44,10 @@ class _Transfer:
 
     async def _run_in_workers(self, workers: TransferWorkers, is_ready: bool = False) -> None:
         result = self._connection.start_transfer(workers, self._run_step, is_ready)
-        stalled_seconds = 0.0
-        while True:
-            remaining_bytes = self.remaining_bytes
-            if (await asyncio.wait([result], timeout=_CHECK_INTERVAL_SECONDS))[0]:
-                break
-            stalled_seconds = (
-                stalled_seconds + _CHECK_INTERVAL_SECONDS if remaining_bytes == self.remaining_bytes else 0
-            )
+        stalled_seconds, position = 0.0, (self.remaining_bytes, 0)
+        while not (await asyncio.wait([result], timeout=_CHECK_INTERVAL_SECONDS))[0]:
+            previous, position = position, (self.remaining_bytes, self._count_unacknowledged_bytes())
+            stalled_seconds = stalled_seconds + _CHECK_INTERVAL_SECONDS if position == previous else 0
             if stalled_seconds >= STALL_TIMEOUT_SECONDS:
                 raise TimeoutError(f"no byte was transferred for {stalled_seconds} s")
             if stalled_seconds and not self._connection.is_closing():
@@ -72,6 +71,9 @@ class _Transfer:
 
     def _run_step(self, buffer: memoryview) -> bool:
         raise NotImplementedError
+
+    def _count_unacknowledged_bytes(self) -> int:
+        return 0
 
     def _handle_stall(self) -> None:
         pass
@@ -170,6 +172,12 @@ class FileTransmission(_Transfer):
             if self._is_buffer_limited:
                 with contextlib.suppress(OSError):
                     self._socket.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, 0)
+
+    def _count_unacknowledged_bytes(self) -> int:
+        """The socket is writable only after a third of its buffer has drained, which can take minutes."""
+        if self._connection.is_closing():
+            return 0
+        return int.from_bytes(fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
     def _limit_send_buffer(self) -> None:
         """The kernel's own tuning gives each of thousands of downloads megabytes."""
