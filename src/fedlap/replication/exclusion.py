@@ -1,7 +1,8 @@
 """When a leader excludes absent replicas, and what a recovering replica may conclude from that. No I/O.
 
-The stage changes by one per commit, and a commit at stage 1 or 2 needs every member. So while a current
-record has stage 2, all members ignore the excluded replicas, and every quorum includes its holder.
+The stage changes by one per commit, and stage 2 is written only after every member has stored stage 1. A
+commit at stage 1 or 2 counts only members. So while more members have stage 2 than a commit can omit, all
+members ignore the excluded replicas, and every quorum includes one of those.
 See journal/replica-exclusion.md.
 """
 
@@ -14,25 +15,66 @@ FINAL_STAGE = 2
 
 
 def choose_exclusion(membership: Membership, absent_ids: Collection[str]) -> Exclusion:
-    """With fewer `absent_ids` than are tolerated, a restarted replica still finds a recovered majority."""
-    is_needed = 0 < len(absent_ids) == len(membership.node_ids) - membership.majority_count
+    is_needed = 0 < len(absent_ids) <= len(membership.node_ids) - membership.majority_count
     return Exclusion(tuple(sorted(absent_ids)), FINAL_STAGE) if is_needed else Exclusion()
 
 
+def count_spare_members(membership: Membership, exclusion: Exclusion) -> int:
+    """Return how many members of `exclusion` a commit can omit."""
+    member_count = len(membership.node_ids) - len(exclusion.node_ids)
+    return member_count - membership.majority_count if exclusion.node_ids else 0
+
+
 def plan_next_stage(
-    membership: Membership, current: Exclusion, working_ids: Collection[str], absent_ids: Collection[str]
+    membership: Membership,
+    current: Exclusion,
+    working_ids: Collection[str],
+    absent_ids: Collection[str],
+    current_ids: Collection[str],
 ) -> Exclusion:
-    """Return the exclusion that may follow the committed `current`. A peer can be in neither collection."""
-    node_ids = current.node_ids or choose_exclusion(membership, absent_ids).node_ids
-    if not node_ids or not {*working_ids, *node_ids}.issuperset(membership.peer_ids):
+    """Return the exclusion that may follow the committed `current`.
+
+    A peer can be in neither `working_ids` nor `absent_ids`. `current_ids` have stored this leader's record
+    with `current`. The excluded replicas change only through stage 0.
+    """
+    expected_ids = choose_exclusion(membership, absent_ids).node_ids
+    node_ids = current.node_ids or expected_ids
+    member_ids = set(membership.peer_ids).difference(node_ids)
+    if not node_ids or len(member_ids.intersection(working_ids)) + 1 < membership.majority_count:
         return current
-    has_returned = any(node_id in working_ids for node_id in node_ids)
-    stage = current.stage - 1 if has_returned else min(current.stage + 1, FINAL_STAGE)
+    if any(node_id in working_ids for node_id in node_ids) or set(expected_ids) > set(node_ids):
+        stage = current.stage - 1
+    elif not member_ids.issubset(working_ids):
+        return current
+    elif count_spare_members(membership, current) == 0 or member_ids.issubset(current_ids):
+        stage = min(current.stage + 1, FINAL_STAGE)
+    else:
+        return current
     return Exclusion(node_ids, stage) if stage > 0 else Exclusion()
 
 
-def is_in_every_quorum(reply: ReplicaState, own_id: str, own_record: Record) -> bool:
-    """Return whether the sender of `reply` holds every promise and record that counted `own_id`."""
+def select_sufficient_replies(
+    membership: Membership, own_record: Record, replies: Mapping[str, ReplicaState]
+) -> dict[str, ReplicaState]:
+    """Return replies that together hold every promise and record that counted this replica, or none."""
+    members = {
+        peer_id: reply
+        for peer_id, reply in replies.items()
+        if has_final_exclusion(reply, membership.own_id, own_record)
+    }
+    for reply in members.values():
+        agreeing_replies = {
+            peer_id: other
+            for peer_id, other in members.items()
+            if (other.exclusion, other.lineage_id) == (reply.exclusion, reply.lineage_id)
+        }
+        if len(agreeing_replies) > count_spare_members(membership, reply.exclusion):
+            return agreeing_replies
+    return {}
+
+
+def has_final_exclusion(reply: ReplicaState, own_id: str, own_record: Record) -> bool:
+    """Return whether the sender of `reply` has recovered, and has the final stage with both as members."""
     return (
         reply.is_recovered
         and reply.exclusion.stage == FINAL_STAGE
@@ -43,7 +85,7 @@ def is_in_every_quorum(reply: ReplicaState, own_id: str, own_record: Record) -> 
 
 
 def do_members_agree(membership: Membership, own_record: Record, replies: Mapping[str, ReplicaState]) -> bool:
-    """Return whether all members' disks have the final stage. They are a majority, so one is current."""
+    """Return whether all members' disks have the final stage. They include a quorum, so one is current."""
     exclusion = own_record.exclusion
     agreeing_ids = {
         peer_id

@@ -109,6 +109,8 @@ class Leadership:
         self._presence = PeerPresence(replica)
         self._record = replica.record
         """The latest one that this leader has stored. Its exclusion decides whose replies count."""
+        self._stage_index = 0
+        """The index of this leader's first record with that exclusion."""
         self._heartbeat_replies: Replies = {}
         self._committed_index = 0
         self._has_progress = False
@@ -295,7 +297,12 @@ class Leadership:
             if states[peer_id] == "present" and not reply.has_disk_error
         ]
         absent_ids = [peer_id for peer_id, state in states.items() if state == "absent"]
-        return plan_next_stage(membership, self._record.exclusion, working_ids, absent_ids)
+        current_ids = [
+            peer_id
+            for peer_id, reply in self._heartbeat_replies.items()
+            if (self.epoch, self._stage_index) <= reply.position <= self._record.position
+        ]
+        return plan_next_stage(membership, self._record.exclusion, working_ids, absent_ids, current_ids)
 
     @asynccontextmanager
     async def _end_epoch_on_failure(self, record: Record) -> AsyncIterator[None]:
@@ -315,6 +322,8 @@ class Leadership:
         if self._replica.record is not record:
             self._end_epoch(f"the local replica promised epoch {self._replica.promised_epoch}")
         self._check_not_lost()
+        if (record.epoch, record.exclusion) != (self._record.epoch, self._record.exclusion):
+            self._stage_index = record.index
         self._record = record
 
     def _create_deferral_rule(self, added_bytes: int) -> DeferralRule | None:

@@ -41,7 +41,7 @@ class Term(Message, frozen=True):
 
 
 class Exclusion(Message, frozen=True):
-    """Replicas that count in no quorum. The others, its members, are exactly a majority."""
+    """Replicas that count in no quorum. The others, its members, are at least a majority."""
 
     node_ids: tuple[str, ...] = ()
     stage: Count = 0

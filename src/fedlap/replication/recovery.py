@@ -8,7 +8,7 @@ from collections.abc import Collection
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.environment import Membership
-from fedlap.replication.exclusion import do_members_agree, is_in_every_quorum
+from fedlap.replication.exclusion import count_spare_members, do_members_agree, select_sufficient_replies
 from fedlap.replication.lineage import (
     Choice,
     Conflict,
@@ -46,18 +46,15 @@ def _can_recover(replica: Replica, replies: Replies) -> bool:
 
 
 def _select_sufficient_replies(replica: Replica, replies: Replies) -> Replies:
-    """Return the replies each of which stands for a majority."""
-    return {
-        peer_id: reply
-        for peer_id, reply in replies.items()
-        if is_in_every_quorum(reply, replica.membership.own_id, replica.record)
-    }
+    """Return replies that together stand for a majority, or none."""
+    return select_sufficient_replies(replica.membership, replica.record, replies)
 
 
 def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
     membership, holder_count = replica.membership, replica.membership.majority_count
     if sufficient_replies := _select_sufficient_replies(replica, replies):
-        replies, holder_count = sufficient_replies, 1
+        replies = sufficient_replies
+        holder_count = 1 + count_spare_members(membership, next(iter(replies.values())).exclusion)
     states: dict[str, Replica | ReplicaState] = {membership.own_id: replica, **replies}
     records = {node_id: state.record for node_id, state in states.items()}
     lost = {node_id: state for node_id, state in sorted(states.items()) if state.record == EMPTY_RECORD}
@@ -155,7 +152,7 @@ async def _is_uncommitted(replica: Replica, record: Record, lost_blobs: Collecti
     """Return whether a majority holds older records, and can never store `record` without `lost_blobs`.
 
     A lost blob that a replica's record already references does not keep it from storing later ones.
-    An excluded replica may never confirm that a blob is lost, but then one member stands for a majority.
+    An excluded replica may never confirm that a blob is lost, but then fewer members stand for a majority.
     """
     if not (lost_blobs or record.exclusion.node_ids):
         return False

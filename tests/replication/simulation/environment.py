@@ -85,6 +85,8 @@ class SimulatedDisk:
         self._cluster.check_disks()
         if is_stage_change:
             self._cluster.event_counts[f"exclusion_stage_{record.exclusion.stage}"] += 1
+            is_partial = len(record.exclusion.node_ids) < self._cluster.tolerated_count
+            self._cluster.event_counts["partial_exclusion"] += is_partial and record.exclusion.stage == 2
             self._cluster.observe_stage_change(self._machine)
 
     async def write_committed_record(self, record):

@@ -148,10 +148,13 @@ class ExclusionFaultInjector(FaultInjector):
         while asyncio.get_running_loop().time() < deadline and not self._cluster.violations:
             await asyncio.sleep(self._random.uniform(0.0, 3.0))
             seconds = self._random.uniform(0.5, 3.0)
-            for machine in self._random.sample(self._machines, self._cluster.tolerated_count):
+            for machine in self._random.sample(self._machines, self._choose_outage_count()):
                 kind = self._random.choice(["kill", "isolate", "isolate", "pause"])
                 self._inject_fault(kind, machine, 2 * seconds if kind == "kill" else seconds)
             await asyncio.sleep(2 * seconds)
+
+    def _choose_outage_count(self):
+        return self._cluster.tolerated_count
 
     def _observe_stage_change(self, machine):
         machine.snapshots.append(machine.image.copy())
@@ -159,3 +162,10 @@ class ExclusionFaultInjector(FaultInjector):
             kind = self._random.choice([*self._kinds, "isolate"])
             target = self._random.choice([machine, self._random.choice(self._machines)])
             self._call_later(0.0, self._inject_fault, kind, target, self._random.expovariate(0.7))
+
+
+class PartialOutageInjector(ExclusionFaultInjector):
+    """Mostly removes one replica, so that four of five are members."""
+
+    def _choose_outage_count(self):
+        return self._random.choice([1, 1, self._cluster.tolerated_count])

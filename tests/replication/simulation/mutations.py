@@ -84,15 +84,15 @@ MUTATIONS = {
 
 _HAS_FINAL_STAGE = "reply.exclusion.stage == FINAL_STAGE"
 EXCLUSION_MUTATIONS = {
-    "any_recovered_peer_suffices": Mutation(exclusion, "is_in_every_quorum", _HAS_FINAL_STAGE, "True"),
+    "any_recovered_peer_suffices": Mutation(exclusion, "has_final_exclusion", _HAS_FINAL_STAGE, "True"),
     "any_leader_suffices": Mutation(
         exclusion,
-        "is_in_every_quorum",
+        "has_final_exclusion",
         _HAS_FINAL_STAGE,
         "reply.leader_epoch == reply.promised_epoch == reply.position[0]",
     ),
-    "first_stage_suffices": Mutation(exclusion, "is_in_every_quorum", "== FINAL_STAGE", "> 0"),
-    "recovering_member_suffices": Mutation(exclusion, "is_in_every_quorum", "reply.is_recovered", "True"),
+    "first_stage_suffices": Mutation(exclusion, "has_final_exclusion", "== FINAL_STAGE", "> 0"),
+    "recovering_member_suffices": Mutation(exclusion, "has_final_exclusion", "reply.is_recovered", "True"),
     "exclusion_in_one_step": Mutation(exclusion, "plan_next_stage", "stage + 1", "stage + 2"),
     "readmission_in_one_step": Mutation(exclusion, "plan_next_stage", "stage - 1", "stage - 2"),
     "members_answer_the_excluded": Mutation(Replica, "_is_excluded", "self.record.exclusion.node_ids", "()"),
@@ -100,6 +100,13 @@ EXCLUSION_MUTATIONS = {
         Leadership, "_collect_majority", "self._record.exclusion.node_ids", "()"
     ),
     "own_stage_suffices": Mutation(exclusion, "do_members_agree", "reply.exclusion == exclusion", "True"),
+}
+
+PARTIAL_EXCLUSION_MUTATIONS = {
+    "one_of_four_members_suffices": Mutation(exclusion, "count_spare_members", "if exclusion.node_ids", "if False"),
+    "majority_of_members_completes_a_stage": Mutation(
+        exclusion, "plan_next_stage", "member_ids.issubset(current_ids)", "True"
+    ),
 }
 
 DELETION_MUTATIONS = {

@@ -11,7 +11,7 @@ from contextlib import nullcontext
 from unittest import mock
 
 from tests.replication.simulation.cluster import Cluster
-from tests.replication.simulation.faults import ExclusionFaultInjector, FaultInjector
+from tests.replication.simulation.faults import ExclusionFaultInjector, FaultInjector, PartialOutageInjector
 from tests.replication.simulation.mutations import EXCLUSION_MUTATIONS, MUTATIONS, apply_mutation
 from tests.replication.simulation.virtual_loop import VirtualLoop
 
@@ -19,11 +19,13 @@ FAULT_SECONDS = 30.0
 HEALING_TIMEOUT_SECONDS = 90.0
 
 
-def run_seed(seed, mutation_name=None, has_outages=False):
+def run_seed(seed, mutation_name=None, has_outages=False, has_partial_outages=False):
     """Return the finished Cluster. Even seeds have three replicas and odd seeds have five."""
     mutation = (MUTATIONS | EXCLUSION_MUTATIONS).get(mutation_name)
     replica_count = mutation.replica_count if mutation else 3 + 2 * (seed % 2)
     injector_type = ExclusionFaultInjector if has_outages else FaultInjector
+    if has_partial_outages:
+        injector_type = PartialOutageInjector
     with apply_mutation(mutation) if mutation else nullcontext():
         return run_in_virtual_time(_simulate_faults(seed, replica_count, injector_type))
 
@@ -82,10 +84,14 @@ def main():
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--mutation", choices=MUTATIONS | EXCLUSION_MUTATIONS)
     parser.add_argument("--outages", action="store_true", help="exclude and readmit replicas often")
+    parser.add_argument("--partial-outages", action="store_true", help="the same, also one of five")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     summarise_seed = functools.partial(
-        _summarise_seed, mutation_name=options.mutation, has_outages=options.outages
+        _summarise_seed,
+        mutation_name=options.mutation,
+        has_outages=options.outages,
+        has_partial_outages=options.partial_outages,
     )
     event_counts, failed_seeds = Counter(), []
     with multiprocessing.Pool(options.processes) as pool:
