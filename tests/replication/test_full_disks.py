@@ -141,3 +141,20 @@ def test_directed_schedule_passes_and_catches_its_mutation(name):
     with apply_mutation(DELETION_MUTATIONS[name]):
         violations = run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
     assert any("no commit has released" in item or "without its blobs" in item for item in violations)
+
+
+@pytest.mark.xfail(strict=True, reason="recovery copies the highest record, although it is not committed")
+def test_follower_restarts_beside_an_uncommitted_record_that_does_not_fit():
+    async def run_schedule():
+        cluster, leader, followers = await start_cluster(3)
+        record = leader.image.record
+        await wait_until(lambda: leader.image.record is not record, interval_seconds=0.0002)
+        for follower in followers:
+            fill_disk(follower)
+        await asyncio.sleep(1.0)
+        replace_disk(followers[0], followers[0].image)
+        is_recovered = await wait_until(lambda: followers[0].participant.replica.is_recovered, 20.0, 0.1)
+        cluster.stop_machines()
+        return is_recovered
+
+    assert run_in_virtual_time(run_schedule())

@@ -103,7 +103,9 @@ EXCLUSION_MUTATIONS = {
 }
 
 PARTIAL_EXCLUSION_MUTATIONS = {
-    "one_of_four_members_suffices": Mutation(exclusion, "count_spare_members", "if exclusion.node_ids", "if False"),
+    "one_of_four_members_suffices": Mutation(
+        exclusion, "count_spare_members", "if exclusion.node_ids", "if False"
+    ),
     "majority_of_members_completes_a_stage": Mutation(
         exclusion, "plan_next_stage", "member_ids.issubset(current_ids)", "True"
     ),
