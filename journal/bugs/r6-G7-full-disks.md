@@ -9,6 +9,7 @@ cannot store the index blobs. An earlier record that arrives late must download 
 A new leader expires jobs if any coordinator is full.
 
 **Failed attempts.** The blobs of the previous attempt, and prefetched ones, at first kept their protection, and the simulation showed a disk that stayed full.
+Measuring all added blobs before every write added disk operations, and `slow_to_other_sites` in `deterministic/test_sites.py` then had a round of 33.6 s for a limit of 32 s. Only a write with low space does so now.
 Discarding an uncommitted record was rejected. A replica that has recovered a committed record does not know that it is committed, so one later rollback of another disk would lose an announced version.
 
 **Still open.** If other data fills the followers' disks during a write, or a cluster of 0.5.0 is already in that state, a restarted follower needs space for that record.
@@ -17,5 +18,5 @@ Discarding an uncommitted record was rejected. A replica that has recovered a co
 **Tests.** `tests/replication/test_full_disks.py`, with four weaker rules that the simulation catches, and `test_follower_with_a_full_disk_deletes_expired_blobs_before_it_downloads`.
 The simulation's invariant that a record has all its blobs now exempts a deleted blob only if a majority has stored a later record without it. 400 random seeds deleted 214 such blobs, without a violation. Both scripts pass.
 
-**Cost.** A full replica's outdated record lacks blobs until it has caught up, so it is no source for an offline backup. A write takes one more round trip while followers have less than 64 MiB plus four times its blobs.
+**Cost.** A full replica's outdated record lacks blobs until it has caught up, so it is no source for an offline backup. A write takes one more round trip while followers have less than 64 MiB plus eight times its master copies and sums.
 Replies between replicas have two new fields.

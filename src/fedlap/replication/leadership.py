@@ -65,8 +65,8 @@ MAX_STAGGER_SECONDS = 8.0
 _MAX_STAGGERED_SILENT_HEARTBEATS = 5
 
 _SPACE_MARGIN_BYTES = 64 * 2**20
-_SPACE_MARGIN_RATIO = 4
-"""A follower's `free_bytes` is a few writes old, so it must be this multiple of a record's new blobs."""
+_SPACE_MARGIN_RATIO = 8
+"""`free_bytes` is a few writes old, and `added_bytes` omits the blobs below index blobs, such as a patch."""
 
 logger = logging.getLogger(__name__)
 
@@ -146,7 +146,7 @@ class Leadership:
             )
             async with self._end_epoch_on_failure(record):
                 added_bytes = await self._replica.measure_added_blobs(record)
-                await self._prefetch_if_space_is_low(record)
+                await self._prefetch_if_space_is_low(record, added_bytes)
                 await self._store_locally(record, self._replica.membership.own_id)
                 await reach_step("commit.locally_durable")
                 self.replicating_since = asyncio.get_running_loop().time()
@@ -155,7 +155,7 @@ class Leadership:
                 await reach_step("commit.majority_durable")
             self._observe_commit(asyncio.get_running_loop().time() - start_time)
 
-    async def _prefetch_if_space_is_low(self, record: Record) -> None:
+    async def _prefetch_if_space_is_low(self, record: Record, added_bytes: int) -> None:
         """Every recovery and takeover must copy the highest record, so a majority must have space for it."""
         absent_ids = {*self.list_unresponsive_peers(), *record.exclusion.node_ids}
         free_sizes = [
@@ -164,12 +164,10 @@ class Leadership:
             if peer_id not in absent_ids
         ]
         free_bytes = min(heapq.nlargest(self._required_peer_count, free_sizes), default=math.inf)
-        if free_bytes == math.inf:
-            return
-        added_bytes = await self._replica.announce_added_blobs(record)
-        if self._replica.added_blobs and free_bytes < _SPACE_MARGIN_BYTES + _SPACE_MARGIN_RATIO * added_bytes:
+        is_low = free_bytes < _SPACE_MARGIN_BYTES + _SPACE_MARGIN_RATIO * added_bytes
+        if is_low and (digests := await self._replica.announce_added_blobs(record)):
             self.replicating_since = asyncio.get_running_loop().time()
-            await self.prefetch_blobs(sorted(self._replica.added_blobs))
+            await self.prefetch_blobs(sorted(digests))
 
     async def confirm(self) -> None:
         """Return once a majority has shown that no later epoch had committed anything before this call.

@@ -412,10 +412,10 @@ class Replica:
         added_blobs = [digest for digest in record.blobs if digest not in self.live_blobs]
         return await self._disk.measure_blobs(added_blobs) if added_blobs else 0
 
-    async def announce_added_blobs(self, record: Record) -> int:
-        """Set `added_blobs` ahead of `store_record`. Return their size in bytes."""
+    async def announce_added_blobs(self, record: Record) -> set[str]:
+        """Set and return `added_blobs` ahead of `store_record`, so that they are not deleted meanwhile."""
         self.added_blobs = (await self._plan_change(record)).added
-        return await self._disk.measure_blobs(self.added_blobs)
+        return self.added_blobs
 
     async def _plan_change(
         self, record: Record, source_id: str | None = None, deferred_blobs: Collection[str] = ()
