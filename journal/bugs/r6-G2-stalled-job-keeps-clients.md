@@ -21,6 +21,10 @@
 - Only the work of three generations of clients counts in one attempt. A fleet's turnover would otherwise look like endless progress.
 - Only present clients move, with their report's age. The allocator checks every record's new members against the other jobs before they are announced.
 
+**Found afterwards** by seed 16, with three stalled jobs. A job whose hung client vanished had the short timeout of an idle job, its retry took the same client again, and the fleet was unused while all jobs were blocked.
+A job now takes its failed clients last, and skips its first backoff if no other job can commit.
+If another job took the silent clients first, the stalled one took them back as replacements. It is now judged as soon as they fall silent.
+
 **Rejected.** The scheduler's class `stalled` begins after 5 s while no period is known, so it would take a slow first step for a stall.
 One table of all clients would have replaced each scheduler's. The allocator already sees every other way into a job, so it now checks the last one.
 

@@ -63,7 +63,7 @@ def run_checked_simulation(run_schedule, seed=0, **settings):
     assert not cluster.checker.violations, "\n".join(cluster.log_lines[-20:])
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 16])
 def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_faults):
     """Clients 0 to 3 are reliable in the viable jobs. The checker reports a client that is in two jobs."""
     generator, client_count = random.Random(seed), 8
@@ -194,13 +194,7 @@ def test_a_client_that_moves_while_its_cohort_is_recorded_serves_one_job(monkeyp
     [
         pytest.param(2, math.inf, 150.0, id="round"),
         pytest.param(16, 1000, 4.0, id="download of small blobs"),
-        pytest.param(
-            2,
-            1000,
-            4.0,
-            id="download of large blobs",
-            marks=pytest.mark.xfail(strict=True, reason="A client's loading_bytes omits partial downloads."),
-        ),
+        pytest.param(2, 1000, 4.0, id="download of large blobs"),
     ],
 )
 def test_a_slow_job_that_moves_keeps_its_clients(

@@ -126,7 +126,10 @@ class _Claimant:
         if activity.latest_version > self.detector.activity.latest_version:
             self.failed_ids.clear()
         self.detector.record_activity(activity, self.job.clients.values(), now)
-        self.silent_ids = self.detector.list_silent_ids(now)
+        previous_ids, self.silent_ids = self.silent_ids, self.detector.list_silent_ids(now)
+        if self.silent_ids - previous_ids and self.client_count < self.demand.min_count:
+            # Replace them or block the job now: in another job they would look like replacements.
+            self.window_start, self.window_count = -math.inf, self.client_count
         self.failed_ids |= self.silent_ids
         # A suspended client may return only after an hour, so a minimum must not depend on it.
         suspended_ids = {item.client_id for item in activity.lagging_clients if now > item.present_until}
@@ -244,7 +247,7 @@ class ClientAllocator:
             if is_starved and not claimant.is_blocked:
                 self._take_clients(claimant, now)
             claimant.window_start, claimant.window_count = now, claimant.client_count
-        for claimant in self._claimants.values():
+        for claimant in sorted(self._claimants.values(), key=lambda item: item.detector.retry_at):
             if self._is_retry_due(claimant, now):
                 claimant.detector.unblock_job()
 
@@ -257,13 +260,12 @@ class ClientAllocator:
     def _is_retry_due(self, claimant: _Claimant, now: float) -> bool:
         """The other jobs commit between two retries, however long their rounds are and many jobs retry."""
         blocked_at, retry_at = claimant.detector.blocked_at, claimant.detector.retry_at
-        if blocked_at is None or now < retry_at or claimant.demand.activity.has_outage:
+        if blocked_at is None or claimant.demand.activity.has_outage:
             return False
-        return all(
-            item.is_blocked or item.is_infeasible or item.detector.committed_at > blocked_at
-            for item in self._claimants.values()
-            if item.added_at < retry_at
-        )
+        others = [item for item in self._claimants.values() if not (item.is_blocked or item.is_infeasible)]
+        if now < retry_at:
+            return claimant.detector.can_skip_backoff and not others
+        return all(item.detector.committed_at > blocked_at for item in others if item.added_at < retry_at)
 
     def _record_invited_reports(self, claimant: _Claimant, reports: Iterable[ClientReport]) -> list[str]:
         accepted = []
@@ -332,18 +334,21 @@ class ClientAllocator:
         candidates: dict[str, list[InvitedClient]] = {}
         silent_moves, failed_moves = list[_Move](), list[_Move]()
         for job_id, donor in donors.items():
-            clients = [item for item in donor.list_present_clients(now) if receiver.can_use(item.report)]
-            for client in (item for item in clients if item.client_id in donor.silent_ids):
-                (failed_moves if client.client_id in receiver.failed_ids else silent_moves).append(
-                    (donor, client)
-                )
-            candidates[job_id] = sorted(
-                (item for item in clients if item.client_id not in donor.silent_ids),
+            candidates[job_id] = []
+            for client in (item for item in donor.list_present_clients(now) if receiver.can_use(item.report)):
+                is_silent = client.client_id in donor.silent_ids
+                if client.client_id in receiver.failed_ids and (is_silent or donor.is_blocked):
+                    failed_moves.append((donor, client))
+                elif is_silent:
+                    silent_moves.append((donor, client))
+                else:
+                    candidates[job_id].append(client)
+            candidates[job_id].sort(
                 key=lambda item: (
                     item.client_id not in receiver.failed_ids,
                     not item.was_assigned,
                     item.reported_at,
-                ),
+                )
             )
         counts = {job_id: donor.supply_count for job_id, donor in donors.items()}
         # A client that is silent in its job costs that job nothing, but is tried only for a minimum.

@@ -159,6 +159,7 @@ class JobRunner:
                 and scheduler.outage is None
                 and sum(self._pool.count_refusals(self.job_id, oldest.number).values()) < min_updates
             )
+        lagging_clients = (*invitations.readiness.catching_up, *invitations.readiness.stalled)
         return JobActivity(
             timeout_seconds=max(
                 _ACTIVITY_TIMEOUT_PERIODS * period_seconds,
@@ -167,8 +168,8 @@ class JobRunner:
             ),
             latest_version=self.chain.latest_version,
             completed_step_count=update_count + len(self._step_times),
-            lagging_clients=(*invitations.readiness.catching_up, *invitations.readiness.stalled),
-            has_open_round=bool(open_rounds),
+            lagging_clients=lagging_clients,
+            is_idle=len(invitations.readiness.ready) >= min_updates and not (lagging_clients or open_rounds),
             is_uploading=is_uploading,
             has_outage=scheduler.outage is not None,
         )

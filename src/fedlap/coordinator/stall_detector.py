@@ -31,7 +31,8 @@ class JobActivity:
     """The updates of the oldest open round, up to min_updates, and the steps of its seal."""
     lagging_clients: Sequence[InvitedClient] = ()
     """The invited clients that are catching up or stalled."""
-    has_open_round: bool = False
+    is_idle: bool = False
+    """It has min_updates ready clients and no lagging one, but no open round."""
     is_uploading: bool = False
     """Updates that the oldest open round needs are arriving."""
     has_outage: bool = False
@@ -66,6 +67,11 @@ class StallDetector:
         first_seconds = _FIRST_BACKOFF_FACTOR * self.activity.timeout_seconds
         seconds = first_seconds * math.pow(_BACKOFF_GROWTH_FACTOR, self.failure_count - 1)
         return self.blocked_at + min(seconds, max(_MAX_BACKOFF_SECONDS, first_seconds))
+
+    @property
+    def can_skip_backoff(self) -> bool:
+        """Only its first, or stalled jobs would alternate, and soon have the longest timeouts."""
+        return self.failure_count == 1 and self._has_lost_clients
 
     def list_silent_ids(self, now: float) -> set[str]:
         """Return the clients that owe the job work, and have reported none for a timeout."""
@@ -122,10 +128,9 @@ class StallDetector:
 
     @property
     def _job_timeout_seconds(self) -> float:
-        activity = self.activity
-        if (activity.lagging_clients or activity.has_open_round) and not activity.has_outage:
-            return _JOB_TIMEOUT_FACTOR * self._client_timeout_seconds
-        return activity.timeout_seconds
+        if self.activity.is_idle or self.activity.has_outage:
+            return self.activity.timeout_seconds
+        return _JOB_TIMEOUT_FACTOR * self._client_timeout_seconds
 
     def _find_last_work_time(self, clients: Collection[InvitedClient], now: float) -> float:
         """Use a renewal if only clients that were invited after `_invited_before` have worked recently."""
