@@ -1,56 +1,47 @@
-"""A client pays for a round only in proportion to the time that a suspension or a slowdown has left it."""
+"""A suspension or a slowdown of the device changes no charge, because a trainer can hide or imitate both."""
 
 import asyncio
-import math
 import time
-from types import SimpleNamespace
 
 import pytest
 
-from fedlap.client import events
 from fedlap.client.trainer import StepTimes
-from tests.client.machine import Driver
 from tests.client.scheduled_client import MeasuredTrainer, ResizingTrainer, load_client
-from tests.client.test_privacy import ENROLMENT, compute_cost, create_private_chain
-from tests.client.test_public_times import add_fault
+from tests.client.test_public_times import TIMER_SECONDS
 from tests.client.virtual_threads import use_virtual_clock
 
 
-@pytest.mark.parametrize(("fault", "cpu_share"), [(0.0, 0.0), (0.45, 0.1), (100.0, 0.0), (MemoryError, 0.0)])
+@pytest.mark.xfail(strict=True, reason="processor time decides the charge")
+@pytest.mark.parametrize("suspension_seconds", [7.2, 30.0])
 @use_virtual_clock
-async def test_cost_share_follows_the_suspension_and_not_the_trainer(tmp_path, monkeypatch, fault, cpu_share):
-    async with load_client(tmp_path, trainer := ResizingTrainer(), local_steps=20) as client:
-        add_fault(trainer, "train_step", fault)
-        monkeypatch.setattr(time, "process_time", lambda: cpu_share * time.monotonic())
-        loop = asyncio.get_running_loop()
-        loop.call_later(0.5 - 0.01, loop.advance_clock, 7.2)
-        rounds = [await client.train_round(stop_seconds=seconds) for seconds in (math.inf, 2.4, 2.4)]
+async def test_processor_time_changes_no_charge_of_a_suspended_client(
+    tmp_path, monkeypatch, suspension_seconds
+):
+    loop, traces = asyncio.get_running_loop(), []
+    for cpu_share in (0.0, 1.0):
+        async with load_client(tmp_path / str(cpu_share), ResizingTrainer(), local_steps=20) as client:
+            monkeypatch.setattr(time, "process_time", lambda share=cpu_share: share * time.monotonic())
+            loop.call_later(0.49, loop.advance_clock, suspension_seconds)
+            rounds = [await client.train_round(), await client.train_round(stop_seconds=2.4)]
+            traces.append([value for item in rounds for value in item.observation])
 
-    # The second round is short because of the first one's suspension. The third is that of a slow device.
-    assert [item.cost_share for item in rounds] == [0.3, 0.2, 1.0]
+    assert traces[1] == pytest.approx(traces[0], abs=TIMER_SECONDS)
 
 
+@pytest.mark.xfail(strict=True, reason="the probe decides the charge")
+@pytest.mark.parametrize(("step_seconds", "probe_seconds"), [(2.0, 0.0), (100.0, 0.0), (0.5, 100.0)])
 @use_virtual_clock
-async def test_cost_share_follows_a_measured_slowdown(tmp_path):
-    async with load_client(tmp_path, trainer := MeasuredTrainer(0.5, 0.5), local_steps=20) as client:
-        trainer.times = StepTimes(2.0, 2.0)
-        rounds = [await client.train_round() for _ in range(2)]
+async def test_probe_beside_an_overdue_call_changes_no_charge(tmp_path, step_seconds, probe_seconds):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(0.5, 0.5)) as client:
 
-    assert [item.cost_share for item in rounds] == [0.25, 1.0]
+        def run_overdue_step():
+            trainer.times, trainer.probe_seconds = StepTimes(step_seconds, step_seconds), probe_seconds
+            time.sleep(1000.0)
 
+        trainer.train_step = run_overdue_step
+        rounds = [await client.train_round() for _ in range(3)]
 
-def test_cost_share_lowers_the_norm_and_the_charge():
-    updates = []
-    for cost_share in (1.0, 0.25):
-        driver = Driver(create_private_chain(), enrolment=ENROLMENT).start()
-        driver.announce(0, {1: None})
-        driver.train_round(cost_share=cost_share)
-        (event,) = driver.list_actions(events.UpdateEncoded)
-        updates.append(SimpleNamespace(norm=event.metadata.norm_factor, cost=driver.record.ledger.spent_cost))
-        assert updates[-1].cost == pytest.approx(compute_cost(driver))
-
-    assert updates[1].norm == pytest.approx(updates[0].norm / 2, abs=1)
-    assert updates[1].cost < updates[0].cost / 2
+    assert [(item.step_count, item.cost_share) for item in rounds] == [(0, 1.0)] * 3
 
 
 @pytest.mark.parametrize("start_seconds", [0.1, 0.47], ids=["trainer_wakes_first", "clock_wakes_first"])
@@ -61,5 +52,5 @@ async def test_suspension_is_not_taken_for_a_long_step(tmp_path, start_seconds):
         loop.call_later(start_seconds, loop.advance_clock, 7.2)
         first_round, second_round = await client.train_rounds(2)
 
-    assert first_round.step_count >= 20 * first_round.cost_share > 1
+    assert first_round.step_count >= 6  # The suspension leaves 2.8 s of the round's 10 s.
     assert second_round.step_count == 20
