@@ -87,7 +87,6 @@ class ScheduledClient:
                 step_count=result and result.step_count,  # None if the round is skipped.
                 losses=result and result.held_out_losses,
                 corrupt_blocks=corrupt_blocks,
-                cost_share=(cost_share := getattr(result, "cost_share", 1.0)),
                 observation=[
                     seconds,
                     upload_seconds,
@@ -95,7 +94,6 @@ class ScheduledClient:
                     pace.train_seconds,
                     result is None,
                     len(corrupt_blocks),
-                    cost_share,
                 ],
             )
 

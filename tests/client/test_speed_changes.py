@@ -26,7 +26,12 @@ from tests.client.test_privacy import ENROLMENT, RESULT, create_private_chain
 from tests.client.virtual_threads import use_virtual_clock
 from tests.support.trainer import UnmeasuredTrainer
 
+PAYS_IN_FULL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a trainer's load can imitate a suspension or a slowdown"
+)
 
+
+@PAYS_IN_FULL
 @pytest.mark.parametrize("trainer_type", [MeasuredTrainer, CancellableTrainer])
 @pytest.mark.parametrize("real_step_seconds", [0.0, 1.9])
 @use_virtual_clock
@@ -151,6 +156,7 @@ def test_corruption_that_a_collection_reports_discards_the_running_round_too():
     assert len(driver.list_started(ops.LoadModel)) == 2 and driver.train_round() == 1
 
 
+@PAYS_IN_FULL
 @use_virtual_clock
 async def test_round_that_a_suspension_covers_is_skipped_or_completed(tmp_path):
     async with load_client(tmp_path, trainer := ResizingTrainer()) as client:
@@ -174,6 +180,7 @@ async def test_late_suspension_or_busy_process_skips_no_round(
         assert (await client.train_round()).step_count == LOCAL_STEPS
 
 
+@PAYS_IN_FULL
 @use_virtual_clock
 async def test_slowdown_whose_measurement_outlasts_a_round_sends_no_zeros(tmp_path):
     async with load_client(tmp_path, trainer := MeasuredTrainer(0.05, 0.05)) as client:
@@ -181,6 +188,34 @@ async def test_slowdown_whose_measurement_outlasts_a_round_sends_no_zeros(tmp_pa
         trainer.times, trainer.step_seconds, trainer.probe_seconds = StepTimes(2.0, 2.0), 2.0, 2.0
 
         assert 0 not in [item.step_count for item in await client.train_rounds(4)]
+
+
+@pytest.mark.parametrize("trainer_type", [MeasuredTrainer, CancellableTrainer])
+@use_virtual_clock
+async def test_private_schedule_follows_a_slowdown_after_two_rounds(tmp_path, trainer_type):
+    async with load_client(tmp_path, trainer := trainer_type(0.05, 0.05)) as client:
+        await client.train_round()
+        trainer.times, trainer.step_seconds = StepTimes(2.0, 2.0), 1.9
+        rounds = await client.train_rounds(4)
+
+    assert all(item.step_count for item in rounds[2:])
+    assert rounds[-1].seconds == pytest.approx(LOCAL_STEPS * 2.0, abs=0.01)
+
+
+@pytest.mark.parametrize("cause", ["suspension", "slowdown", "long_probe"])
+@use_virtual_clock
+async def test_plain_job_skips_a_round_without_time_for_a_step(tmp_path, cause):
+    loop, trainer = asyncio.get_running_loop(), MeasuredTrainer()
+    async with load_client(tmp_path, trainer, round_seconds=2, secure_aggregation=False) as client:
+        assert (await client.train_round()).step_count == LOCAL_STEPS
+        if cause == "suspension":
+            loop.call_later(0.01, loop.advance_clock, 30.0)
+        elif cause == "slowdown":
+            trainer.times = StepTimes(20.0, 20.0)
+        else:
+            trainer.probe_seconds = 20.0
+
+        assert (await client.train_round()).step_count is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="timing a real step would show its data")

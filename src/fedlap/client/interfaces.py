@@ -290,11 +290,7 @@ class WorkShares(NamedTuple):
 
 
 class TrainedRound(Protocol):
-    """The result of a round. Its methods run on the communication path, during the next round.
-
-    It may also have `cost_share`, at most 1: the part of the round's work that a suspension or a slowdown of
-    the device has left. It scales the update's squared norm, so it must not depend on the data.
-    """
+    """The result of a round. Its methods run on the communication path, during the next round."""
 
     @property
     def step_count(self) -> int: ...

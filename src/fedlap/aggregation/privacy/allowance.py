@@ -50,11 +50,8 @@ class Allowance:
             compute_round_cost(self.job, self.round_costs, number) < math.inf for number in unpaid_rounds
         )
 
-    def charge_round(self, round_number: int, cost_share: float = 1.0) -> tuple[Self, int]:
-        """Return the allowance after an update for an affordable round, and the update's norm_factor.
-
-        `cost_share` scales the squared norm of a round that has not been paid for.
-        """
+    def charge_round(self, round_number: int) -> tuple[Self, int]:
+        """Return the allowance after an update for an affordable round, and the update's norm_factor."""
         job, costs = self.job, self.round_costs
         if round_number in costs:
             return self, round(compute_affordable_norm(job, costs, round_number, costs[round_number]))
@@ -70,8 +67,7 @@ class Allowance:
         value_budget = budget - min(counts) * statistics_cost
         share = compute_spending_share(guarantee.spending_exponent, *counts)
         max_cost = statistics_cost + share * value_budget
-        max_norm_factor = compute_affordable_norm(job, costs, round_number, max_cost)
-        norm_factor = math.floor(math.sqrt(cost_share) * max_norm_factor)
+        norm_factor = math.floor(compute_affordable_norm(job, costs, round_number, max_cost))
         cost = compute_round_cost(job, costs, round_number, norm_factor)
         return type(self)(job, self.remaining_cost - cost, {**costs, round_number: cost}), norm_factor
 

@@ -28,7 +28,6 @@ class RoundOutput:
     delta: NDArray[np.float32] = field(default_factory=lambda: np.empty(0, np.float32))
     corrupt_blocks: Future[set[int]] | None = None
     """The check after the round. Every result has one."""
-    cost_share: float = 1.0
     encoding_end_time: float = 0.0
     """find_corrupt_blocks, which follows the encoding, does not return before this monotonic time."""
 

@@ -45,15 +45,14 @@ async def sleep_until(monotonic_time: float) -> None:
 
 
 async def _measure_suspension_until(monotonic_time: float) -> float:
-    """Sleep, and return how long the process was suspended. A delay that used processor time is not one.
+    """Sleep, and return how long the process was suspended.
 
-    That time depends on the data, so it does not enter the duration.
+    A trainer that holds the interpreter lock has the same effect, so the result must change no charge.
     """
-    due_time, cpu_time = max(monotonic_time, time.monotonic()), time.process_time()
+    due_time = max(monotonic_time, time.monotonic())
     await sleep_until(monotonic_time)
     delay_seconds = time.monotonic() - due_time
-    idle_seconds = delay_seconds - (time.process_time() - cpu_time)
-    return delay_seconds if idle_seconds > _MIN_SUSPENSION_SECONDS else 0.0
+    return delay_seconds if delay_seconds > _MIN_SUSPENSION_SECONDS else 0.0
 
 
 @dataclass(frozen=True)
@@ -121,10 +120,6 @@ class RoundClock:
     def is_mostly_suspended(self) -> bool:
         """Whether the process was not running for over four fifths of the time of the steps."""
         return self._suspended_seconds > 0.8 * self.step_count * self.times.step_seconds
-
-    @property
-    def suspended_step_count(self) -> int:
-        return round(self._suspended_seconds / self.times.step_seconds)
 
     @property
     def step_count(self) -> int:

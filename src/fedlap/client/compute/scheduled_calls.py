@@ -61,8 +61,6 @@ class ScheduledCalls:
         self._real_step_seconds = deque([0.0], maxlen=2)
         """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
         self._latest_clock: RoundClock
-        self._was_suspended = False
-        """During the steps of the last round."""
         self._call_count = 0
         self._errors: deque[tuple[int, BaseException]] = deque()
         """Those that are yet to be raised, each with the number of its call."""
@@ -109,7 +107,6 @@ class ScheduledCalls:
         clock = RoundClock(plan, self.schedule.compute_round_times(plan, self._submit_probe()))
         self._latest_clock = clock
         cancel_event, longest_seconds = threading.Event(), self.schedule.steps.longest_step_seconds
-        step_seconds = max(clock.times.step_seconds, self.schedule.steps.get_step_seconds(plan.block))
         started_count, last_step_time = 0, 0.0
 
         def should_continue(step_count: int) -> bool:
@@ -144,9 +141,9 @@ class ScheduledCalls:
                 result = _get_ready_result(future)
                 self._apply_probe(collection_time)
                 self._raise_error(call_number)
-                output = self._choose_output(plan, clock, collection_time, result)
-                slowdown_factor = max(self.schedule.steps.get_step_seconds(plan.block) / step_seconds, 1.0)
-                return output and replace(output, cost_share=time_share / slowdown_factor)
+                if self._should_skip_round(clock, collection_time, longest_seconds):
+                    return None
+                return self._choose_output(plan, clock, collection_time, result)
             finally:
                 cancel_round()
 
@@ -158,38 +155,33 @@ class ScheduledCalls:
         except asyncio.CancelledError:
             cancel_round()
             raise
-        time_share, result = self._record_time_share(plan, clock), _get_ready_result(future)
+        result = _get_ready_result(future)
         return PendingRound(result.step_count if result else started_count, collect_result)
 
-    def _record_time_share(self, plan: RoundPlan, clock: RoundClock) -> float:
-        """Return the share of the round's steps that a suspension has left, by the clock alone.
+    def _should_skip_round(self, clock: RoundClock, collection_time: float, longest_seconds: float) -> bool:
+        """Return whether the round left too little time for its schedule's step of `longest_seconds`.
 
-        A suspension also shortens the next round, whose deadline does not move. A round that is short for
-        any other reason is that of a slow device, which the job's plan expects to pay in full.
+        A skipped round costs no budget. A trainer's call can delay the clock's timers and slow down a
+        probe, so a private job uses only the schedule with which the round has started.
         """
-        was_suspended, self._was_suspended = self._was_suspended, clock.suspended_step_count > 0
-        if not (was_suspended or self._was_suspended):
-            return 1.0
-        return min(max(clock.step_count - clock.suspended_step_count, 1) / plan.step_count, 1.0)
+        scheduled_seconds = clock.predict_end_time() + clock.times.grace_seconds - clock.start_time
+        if clock.step_count == 0 or longest_seconds > scheduled_seconds:
+            return True
+        probe_start_time = self._probe.latest_start_time if self._probe else math.inf
+        return not self._is_private and (
+            clock.is_mostly_suspended
+            or self.schedule.steps.longest_step_seconds > collection_time - clock.start_time
+            or probe_start_time + add_margin(self._probe_seconds) < collection_time
+        )
 
     def _choose_output(
         self, plan: RoundPlan, clock: RoundClock, collection_time: float, result: RoundOutput | None
-    ) -> RoundOutput | None:
-        """Return None if the round left too little time for training, whatever the data."""
-        duration_seconds = collection_time - clock.start_time
-        probe_start_time = self._probe.latest_start_time if self._probe else math.inf
-        if (
-            clock.step_count == 0
-            or clock.is_mostly_suspended
-            or self.schedule.steps.longest_step_seconds > duration_seconds
-            or probe_start_time + add_margin(self._probe_seconds) < collection_time
-        ):
-            return None
+    ) -> RoundOutput:
         if result is None or (result.corrupt_blocks is not None and not result.corrupt_blocks.done()):
             logger.warning(
                 "round %d has no result after its %.1f s. If the trainer needs longer, return larger times "
                 "from its measure_steps, or set the job's round_seconds",
-                *(plan.round, duration_seconds),
+                *(plan.round, collection_time - clock.start_time),
             )
             result = RoundOutput(plan)
         elif self._is_private and result.corrupt_blocks and (error := result.corrupt_blocks.exception()):

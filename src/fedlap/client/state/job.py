@@ -418,7 +418,7 @@ class JobState:
         if reason is None:
             encoding.metadata = dataclasses.replace(
                 training.metadata,
-                norm_factor=self.privacy.charge_round(assignment.round, getattr(result, "cost_share", 1.0)),
+                norm_factor=self.privacy.charge_round(assignment.round),
                 credential=self.privacy.credential,
                 width=self.pacer.choose_width(
                     assignment.block,

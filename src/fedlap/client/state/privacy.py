@@ -101,11 +101,11 @@ class PrivacyAccount:
             return None
         return f"another update would exceed {self._limit_name}"
 
-    def charge_round(self, round_number: int, cost_share: float = 1.0) -> int:
+    def charge_round(self, round_number: int) -> int:
         """Return the norm_factor that the client has paid for. can_afford must hold."""
         if (charges := self._charges) is None or (allowance := self._get_allowance()) is None:
             return FULL_NORM_FACTOR
-        allowance, norm_factor = allowance.charge_round(round_number, cost_share)
+        allowance, norm_factor = allowance.charge_round(round_number)
         cost = allowance.round_costs[round_number] - charges.round_costs.get(round_number, 0.0)
         self._remaining_cost = allowance.remaining_cost
         if not charges.periods:
