@@ -73,3 +73,4 @@ A model tester suspended clients for most of a round. They sent an update of 8 t
 A client now skips a round, without a charge, if it was suspended for over four fifths of its steps, or if a speed measurement has overrun its margin at the collection.
 A delay counts as a suspension only if the process used no processor time in it, so a busy trainer cannot cause a skip. My first threshold was one half, which discarded updates that a test requires to count.
 Extending the round by the suspension was rejected: the trainer's thread can wake before the event loop, and end the round first.
+Those skips showed a trainer's load, so [only a job without a guarantee still has them](bugs/r6-new-charge-depends-on-load.md).

@@ -3,22 +3,13 @@
 **Found by** a model tester of earlier leads, and known as K29. A client that was suspended for 72% of round 2 trained 20, 1 and 3 of 20 steps, and paid as much as the others.
 Script: `leads/suspended_client_pays_in_full`.
 
-**Causes.** A round was free above four fifths of suspended time, and cost in full below. The client also took the suspension for the duration of a step, and so ended that round and the next early.
+**Causes.** A round costs in full however little of it is left. The client also took the suspension for the duration of a step, and so ended that round and the next early.
 
-**Fix.** A round's `cost_share` scales its squared norm. It is the share of the steps that a suspension has left, also in the next round, divided by a slowdown that the probe has measured.
-It follows from the round's clock alone. Processor time, which depends on the chats, still decides whether a delay is a suspension, but no longer enters its length.
-A step that spans a suspension is left out of the estimate of the longest step.
+**Fix of the second cause.** A step that spans a suspension is left out of the estimate of the longest step. The client then trained 20, 6 and 20 steps.
+The test is `test_suspension_is_not_taken_for_a_long_step`. The report had blamed the next round's deadline.
 
-**A wrong guess.** The report blamed the next round's deadline. With only the share, the script passed although the client still trained 20, 1 and 3 steps. Scaling every short round was rejected:
-the plan's `mean_norm` expects slow devices to send whole norms.
-
-**Tests.** `tests/client/test_lost_time.py`. `test_public_times.py` now also compares the share.
-
-**Script.** It passes: 20, 6 and 20 steps, at 84% of another client's cost.
-
-**What remains.** The statistics cost in full, and so does a slowdown until a probe has measured it.
-
-**Cost.** Such an update moves the model less. The format is unchanged: the key holders already charged the stated `norm_factor`.
+**The first cause stays open.** A discount by the share of the round that was left passed the script, but [showed whether a client had chats](r6-new-charge-depends-on-load.md), and was undone.
+Three tests of `tests/client/test_speed_changes.py` are expected to fail.
 
 ## K28 stays open
 
