@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import re
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from fedlap.aggregation.privacy.accounting import compute_epsilon
 from fedlap.client import ModelLoadError
 from fedlap.coordinator.api import planning_inputs
 from fedlap.coordinator.api.budgets import fetch_budgets
+from fedlap.coordinator.state.admission import list_predecessor_ids
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.admission_model import MAX_TOTAL_COST, run_model
@@ -87,6 +89,58 @@ async def test_a_resumption_is_refused_if_a_running_job_could_then_not_finish():
             await model.control_job(job_id, "resume")
         model.finish_jobs()
         await model.control_job(job_id, "resume")
+        model.finish_jobs()
+
+
+@pytest.mark.xfail(strict=True, reason="a job awaits only its direct predecessors")
+@pytest.mark.parametrize("is_paused", [False, True])
+@pytest.mark.parametrize("argument", ["after_id", "origin_id"])
+async def test_cancelling_the_middle_job_of_a_chain_keeps_the_first_job_s_reservation(argument, is_paused):
+    async with run_model(["de"] * 4 + ["en"] * 12) as model:
+        first_id = await model.submit_job(rounds=20, privacy_epsilon=7.0, min_updates=3, **GERMAN)
+        if is_paused:
+            await model.control_job(first_id, "pause")
+        middle_id = await model.submit_job(after_id=first_id, privacy_epsilon=1.0)
+        await model.submit_job(**{argument: middle_id}, rounds=40, clients_per_round=6)
+        await model.control_job(first_id, "resume")
+        await model.control_job(middle_id, "cancel")
+        assert model.store.state.list_running_ids() == [first_id]
+        model.finish_jobs()
+
+
+@pytest.mark.xfail(strict=True, reason="a resumption is tested against the jobs that await it")
+async def test_a_resumption_is_not_refused_for_a_job_that_awaits_it():
+    async with run_model(["de"] * 10 + ["en"] * 20) as model:
+        job_id = await model.submit_job(rounds=30)
+        await model.submit_job(after_id=job_id, rounds=30, min_updates=4, **GERMAN)
+        await model.control_job(job_id, "pause")
+        await model.submit_job(privacy_epsilon=0.5)
+        model.finish_jobs()
+        await model.control_job(job_id, "resume")
+        model.finish_jobs()
+
+
+@pytest.mark.xfail(strict=True, reason="a resumption is tested against jobs that were admitted with it")
+async def test_a_resumption_is_not_refused_for_a_job_that_was_planned_with_its_reservation():
+    async with run_model(["de"] * 10 + ["en"] * 20) as model:
+        job_ids = [await model.submit_job(rounds=30)]
+        job_ids.append(await model.submit_job(rounds=30, min_updates=4, **GERMAN))
+        await model.control_job(job_ids[0], "pause")
+        await model.control_job(await model.submit_job(privacy_epsilon=0.5), "cancel")
+        await model.control_job(job_ids[0], "resume")
+        assert model.store.state.list_running_ids() == job_ids
+
+
+async def test_a_resumption_is_refused_if_a_later_job_has_spent_its_share_of_a_running_job_s_clients():
+    async with run_model(["de"] * 4 + ["en"] * 12) as model:
+        job_id = await model.submit_job(rounds=30, privacy_epsilon=5.0)
+        german_id = await model.submit_job(rounds=30, min_updates=4, privacy_epsilon=4.0, **GERMAN)
+        await model.control_job(job_id, "pause")
+        later_id = await model.submit_job(min_updates=4, **GERMAN)
+        while not model.get_job(later_id).has_ended:
+            assert model.run_round(later_id)
+        with pytest.raises(ConflictError, match=german_id):
+            await model.control_job(job_id, "resume")
         model.finish_jobs()
 
 
@@ -207,6 +261,7 @@ async def test_every_admitted_job_finishes_under_random_commands(seed):
                 await apply_random_command(model, generator, months)
             for job in model.store.state.jobs:
                 assert job.has_ended or all(map(model.store.state.find_job, job.list_named_ids()))
+                await check_resumption(model, job.job_id)
         # A queued job counts in the forecast, so those that await a paused job must go.
         while paused_ids := [job.job_id for job in model.store.state.jobs if job.phase == "paused"]:
             await model.control_job(paused_ids[0], "cancel")
@@ -221,3 +276,11 @@ async def test_every_admitted_job_finishes_under_random_commands(seed):
             assert forecast.charged_count <= len(locales) and forecast.min_epsilon <= remainders[0] + 0.01
             assert budget.min_epsilon == pytest.approx(remainders[0], abs=0.011)
             assert budget.median_epsilon == pytest.approx(remainders[len(locales) // 2], abs=0.011)
+
+
+async def check_resumption(model, job_id):
+    """Assert that a refusal names no job that awaits `job_id`."""
+    state, refusal = model.store.state, await planning_inputs.explain_lost_budget(model, job_id)
+    for other_id in set(re.findall(r"job-\d+", refusal or "")) - {job_id}:
+        other = state.find_job(other_id)
+        assert other is None or job_id not in list_predecessor_ids(state, other.awaited_job_ids), refusal
