@@ -71,7 +71,9 @@ async def check_jobs(root, operator, phases):
         assert verify_export(root / job_id).version == status.latest_version
     # The new export differs only in the origin that its metadata names.
     tensors = list_tensors(path := root / "finished" / "model.safetensors")
-    assert b"".join(serialise_tensors(tensors, read_stored_origin(path))) == path.read_bytes()
+    origin = f"finished@{(await operator.get_job('finished')).latest_version}"
+    assert read_stored_origin(path) == origin
+    assert b"".join(serialise_tensors(tensors, origin)) == path.read_bytes()
     assert b"".join(serialise_tensors(tensors)) == (root / "export" / "model.safetensors").read_bytes()
     profile = load_access_profile(root / "revoked.toml")
     async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
