@@ -12,7 +12,7 @@ from fedlap.aggregation.privacy.accounting import compute_epsilon
 from fedlap.client import ModelLoadError
 from fedlap.coordinator.api import planning_inputs
 from fedlap.coordinator.api.budgets import fetch_budgets
-from fedlap.coordinator.state.admission import list_predecessor_ids
+from fedlap.coordinator.state.admission import describe_awaited_jobs, list_predecessor_ids
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.admission_model import MAX_TOTAL_COST, run_model
@@ -92,7 +92,6 @@ async def test_a_resumption_is_refused_if_a_running_job_could_then_not_finish():
         model.finish_jobs()
 
 
-@pytest.mark.xfail(strict=True, reason="a job awaits only its direct predecessors")
 @pytest.mark.parametrize("is_paused", [False, True])
 @pytest.mark.parametrize("argument", ["after_id", "origin_id"])
 async def test_cancelling_the_middle_job_of_a_chain_keeps_the_first_job_s_reservation(argument, is_paused):
@@ -108,19 +107,18 @@ async def test_cancelling_the_middle_job_of_a_chain_keeps_the_first_job_s_reserv
         model.finish_jobs()
 
 
-@pytest.mark.xfail(strict=True, reason="a resumption is tested against the jobs that await it")
 async def test_a_resumption_is_not_refused_for_a_job_that_awaits_it():
     async with run_model(["de"] * 10 + ["en"] * 20) as model:
         job_id = await model.submit_job(rounds=30)
-        await model.submit_job(after_id=job_id, rounds=30, min_updates=4, **GERMAN)
+        await model.submit_job(after_id=job_id, rounds=30, clients_per_round=2, **GERMAN)
         await model.control_job(job_id, "pause")
         await model.submit_job(privacy_epsilon=0.5)
         model.finish_jobs()
         await model.control_job(job_id, "resume")
-        model.finish_jobs()
+        while not model.get_job(job_id).has_ended:
+            assert model.run_round(job_id)
 
 
-@pytest.mark.xfail(strict=True, reason="a resumption is tested against jobs that were admitted with it")
 async def test_a_resumption_is_not_refused_for_a_job_that_was_planned_with_its_reservation():
     async with run_model(["de"] * 10 + ["en"] * 20) as model:
         job_ids = [await model.submit_job(rounds=30)]
@@ -142,6 +140,23 @@ async def test_a_resumption_is_refused_if_a_later_job_has_spent_its_share_of_a_r
         with pytest.raises(ConflictError, match=german_id):
             await model.control_job(job_id, "resume")
         model.finish_jobs()
+
+
+@pytest.mark.parametrize("is_indirect", [False, True])
+async def test_a_queued_job_names_the_paused_job_that_blocks_it(is_indirect):
+    async with run_model(["de"] * 4 + ["en"] * 12) as model:
+        german_id = await model.submit_job(rounds=20, privacy_epsilon=7.0, **GERMAN)
+        other_id = await model.submit_job(privacy_epsilon=1.0, eligibility={"locale": "en"})
+        job_id = await model.submit_job(
+            after_id=other_id, rounds=40, clients_per_round=6, privacy_epsilon=7.0
+        )
+        if is_indirect:
+            job_id = await model.submit_job(
+                after_id=job_id, privacy_epsilon=0.5, eligibility={"locale": "en"}
+            )
+        await model.control_job(german_id, "pause")
+        reason = describe_awaited_jobs(model.store.state, model.get_job(job_id))
+        assert reason == f"it starts after job {german_id}, which is paused"
 
 
 async def test_a_resumption_waits_for_a_submission_that_is_being_planned(tmp_path, monkeypatch):
@@ -247,6 +262,14 @@ async def apply_random_command(model, generator, months):
 UNEVEN_COSTS = pytest.mark.xfail(strict=True, reason="a reservation estimates which clients a job charges")
 
 
+@UNEVEN_COSTS
+async def test_a_job_finishes_after_a_predecessor_whose_cohort_was_on_its_clients():
+    async with run_model(["de"] * 10 + ["en"] * 20) as model:
+        job_id = await model.submit_job(rounds=30)
+        await model.submit_job(after_id=job_id, rounds=30, clients_per_round=2, **GERMAN)
+        model.finish_jobs()
+
+
 @pytest.mark.parametrize(
     "seed", [pytest.param(seed, marks=[UNEVEN_COSTS] * (seed == 7)) for seed in range(40)]
 )
@@ -284,3 +307,32 @@ async def check_resumption(model, job_id):
     for other_id in set(re.findall(r"job-\d+", refusal or "")) - {job_id}:
         other = state.find_job(other_id)
         assert other is None or job_id not in list_predecessor_ids(state, other.awaited_job_ids), refusal
+
+
+@pytest.mark.parametrize("seed", range(30))
+async def test_every_job_of_a_random_chain_finishes_after_cancellations_and_pauses(seed):
+    generator = random.Random(seed)
+    async with run_model(["de"] * generator.choice([4, 10]) + ["en"] * 12) as model:
+        job_ids = []
+        for epsilon in (generator.choice([5.0, 7.0]), 1.0, 8.0, 8.0):
+            with contextlib.suppress(InvalidInputError):
+                job_ids.append(
+                    await model.submit_job(
+                        after_id=job_ids[-1] if job_ids else None,
+                        rounds=generator.choice([20, 40]),
+                        privacy_epsilon=epsilon,
+                        eligibility=generator.choice([{}, {"locale": "de"}]),
+                    )
+                )
+            with contextlib.suppress(ConflictError):
+                await model.control_job(job_ids[0], generator.choice(["pause", "resume"]))
+        await model.control_job(job_ids[0], "pause")
+        with contextlib.suppress(InvalidInputError):
+            await model.control_job(await model.submit_job(privacy_epsilon=0.5), "cancel")
+        await check_resumption(model, job_ids[0])
+        await model.control_job(job_ids[0], "resume")
+        for job_id in generator.sample(job_ids[1:], generator.choice([1, 1, 2]) if len(job_ids) > 2 else 0):
+            await model.control_job(job_id, "cancel")
+        model.finish_jobs()
+        assert model.get_job(job_ids[0]).phase == "finished"
+        assert all(job.has_ended for job in model.store.state.jobs)

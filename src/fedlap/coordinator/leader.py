@@ -26,6 +26,7 @@ from fedlap.coordinator.progress import ProgressWatch
 from fedlap.coordinator.revocations import ClusterRevocations
 from fedlap.coordinator.scheduling.round_machine import Reason
 from fedlap.coordinator.scheduling.scheduler import BUDGET_REMEDY
+from fedlap.coordinator.state.admission import describe_awaited_jobs
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import (
     MAX_STARTED_CLIENTS_PER_ROUND,
@@ -266,9 +267,7 @@ class Leader:
 
 
 def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:
-    if awaited_jobs := state.list_unended_jobs(job.awaited_job_ids):
-        return f"it starts after job {awaited_jobs[0].job_id}, which is {awaited_jobs[0].phase}"
-    return (
+    return describe_awaited_jobs(state, job) or (
         f"at most {MAX_STARTED_JOBS} jobs can be running or paused, with a clients_per_round of "
         f"{MAX_STARTED_CLIENTS_PER_ROUND:,} together"
     )

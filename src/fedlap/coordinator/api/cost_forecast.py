@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import Any, Self
 
 import numpy as np
@@ -80,12 +80,15 @@ class CostForecast:
         account = job.get_guarantee().account
         return await self.predict_costs(account, job.spec.eligibility, job.spec.periods, usages)
 
-    async def list_starved_ids(self, usage: JobUsage, awaited_ids: Iterable[str] = ()) -> list[str]:
+    async def list_starved_ids(
+        self, usage: JobUsage, excluded_ids: Set[str], planned_ids: Set[str] = frozenset()
+    ) -> list[str]:
         """Return the running and queued jobs that could no longer finish if `usage` spent before them.
 
-        Nothing keeps a job off the clients that its plan does not rely on, so a plan alone is no proof.
+        Nothing keeps a job off the clients that its plan does not rely on, so its worst case counts.
+        Against `planned_ids`, which were admitted together with `usage`, only its reservation does.
         """
-        excluded_ids, job_id = set(awaited_ids), usage.job.job_id
+        job_id = usage.job.job_id
 
         async def is_starved(record: JobRecord) -> bool:
             job, usages = (
@@ -95,7 +98,9 @@ class CostForecast:
             usages = [item for item in usages if item.job.job_id != job_id]
             before, after = await asyncio.gather(
                 self.predict_for_job(job, usages),
-                self.predict_for_job(job, [*usages, usage._replace(is_worst_case=True)]),
+                self.predict_for_job(
+                    job, [*usages, usage._replace(is_worst_case=record.job_id not in planned_ids)]
+                ),
             )
             return is_starved_by(job, count_unopened_rounds(record), before, after)
 

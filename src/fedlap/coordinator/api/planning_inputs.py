@@ -14,7 +14,12 @@ from fedlap.coordinator.api.origin_coverage import find_ledger_entries
 from fedlap.coordinator.api.statement_evidence import add_statement_evidence
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.leader import Leader
-from fedlap.coordinator.state.admission import count_unopened_rounds, list_competing_ids, list_predecessor_ids
+from fedlap.coordinator.state.admission import (
+    count_unopened_rounds,
+    list_competing_ids,
+    list_predecessor_ids,
+    list_successor_ids,
+)
 from fedlap.protocol.eligibility import Condition
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.fleet_messages import EligibleClients
@@ -114,6 +119,13 @@ async def plan_admission(
             )
             predecessor_ids = list_predecessor_ids(forecast.state, awaited_ids)
             awaited_ids += await forecast.list_starved_ids(JobUsage(planned, 0), predecessor_ids)
+            # The plan follows every predecessor, also once the job in between has been cancelled.
+            predecessor_ids = list_predecessor_ids(forecast.state, awaited_ids)
+            awaited_ids += (
+                job_id
+                for job_id, other in forecast.descriptors.items()
+                if job_id in predecessor_ids and forecast.has_common_budget(other, planned)
+            )
         # A paused job reserves once the new job awaits it.
         if len(forecast.list_usages(awaited_ids)) == len(usages):
             return Admission(
@@ -151,9 +163,15 @@ async def explain_lost_budget(leader: Leader, job_id: str) -> str | None:
             "spent or reserved the privacy budget that it needs; cancel those, or cancel it and submit a "
             f"shorter job --from {job_id}"
         )
-    if starved_ids := await forecast.list_starved_ids(JobUsage(job, record.latest_version)):
+    # The reservation of a paused job still counts for the jobs that await it.
+    if starved_ids := await forecast.list_starved_ids(
+        JobUsage(job, record.latest_version),
+        excluded_ids=list_successor_ids(forecast.state, job_id),
+        planned_ids=forecast.descriptors.keys() - competing_ids,
+    ):
+        action = "pause" if forecast.state.get_job(starved_ids[0]).phase == "running" else "cancel"
         return (
             f"cannot resume job {job_id}: it could spend the privacy budget that job {starved_ids[0]} has "
-            "reserved; resume it once that job is paused or has ended"
+            f"reserved; {action} that job first, or wait for its end"
         )
     return None

@@ -19,6 +19,21 @@ def list_predecessor_ids(state: ServiceState, awaited_ids: Iterable[str]) -> set
     return job_ids
 
 
+def list_successor_ids(state: ServiceState, job_id: str) -> set[str]:
+    """Return the jobs that await the unended job `job_id` directly or indirectly."""
+    return {job.job_id for job in state.jobs if job_id in list_predecessor_ids(state, job.awaited_job_ids)}
+
+
+def describe_awaited_jobs(state: ServiceState, job: JobRecord) -> str | None:
+    """Return why the queued `job` waits for others. A paused predecessor blocks it until an operator acts."""
+    if not (awaited_jobs := state.list_unended_jobs(job.awaited_job_ids)):
+        return None
+    predecessor_ids = list_predecessor_ids(state, job.awaited_job_ids)
+    paused_jobs = (item for item in state.jobs if item.job_id in predecessor_ids and item.phase == "paused")
+    other = next(paused_jobs, awaited_jobs[0])
+    return f"it starts after job {other.job_id}, which is {other.phase}"
+
+
 def list_reserving_jobs(
     state: ServiceState, awaited_ids: Iterable[str] = (), job_id: str | None = None
 ) -> list[JobRecord]:
@@ -52,7 +67,5 @@ def list_competing_ids(state: ServiceState, paused_id: str) -> list[str]:
             break
         if entry.action in ("submit", "resume"):
             admitted_ids[entry.target] = None
-    successor_ids = {
-        job.job_id for job in state.jobs if paused_id in list_predecessor_ids(state, job.awaited_job_ids)
-    }
+    successor_ids = list_successor_ids(state, paused_id)
     return [job_id for job_id in job_ids if job_id != paused_id and job_id not in successor_ids]
