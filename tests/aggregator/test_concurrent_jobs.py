@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import itertools
 
 import numpy as np
 import pytest
@@ -163,3 +164,24 @@ async def test_jobs_take_turns_on_a_spool_for_one_update(tmp_path):
         for item in (leader, await start_second_job(leader)):
             await wait_until(functools.partial(send_upload, item), 10)
             await item.seal_round(1)
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+async def test_job_whose_deadline_is_extended_for_ever_loses_its_turn(tmp_path, monkeypatch):
+    async def send_upload():
+        await exchange_reports(leader, rounds=(AnnouncedRound(1, ("client",), next(deadlines)),))
+        try:
+            return await second.send_upload("client", 1, second.create_payload(1, 0))
+        except UnavailableError:
+            return None
+
+    deadlines = itertools.chain([0.1], itertools.repeat(600.0))
+    monkeypatch.setattr("fedlap.aggregator.upload.quota.IDLE_SECONDS", 3.0)
+    async with run_aggregators(tmp_path, spool_limit_bytes=SPOOL_LIMIT_BYTES * 9 // 20) as leader:
+        await leader.start_job()
+        await exchange_reports(leader, rounds=(AnnouncedRound(1, ("client",), next(deadlines)),))
+        await leader.send_upload(
+            "client", 1, leader.create_payload(1, 0), headers={"Fedlap-Ticket": leader.create_ticket(1)}
+        )
+        second = await start_second_job(leader)
+        await wait_until(send_upload, 30)

@@ -16,6 +16,7 @@ from fedlap.protocol.errors import ConflictError, IntegrityError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.manifest import Change, Manifest
+from fedlap.replication.lineage import contains_record
 from fedlap.replication.messages import Lineage
 from fedlap.replication.state_files import COMMITTED_FILE_NAME, RECORD_FILE_NAME, read_record, write_record
 from fedlap.storage.blobs import BlobStore, BlobWriter
@@ -173,3 +174,41 @@ def test_restore_survives_a_flipped_bit_in_the_state_itself(tmp_path, node, file
     restore_backup(directory, node)
 
     assert list_versions(node / "data") == {"first": 2}
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+@pytest.mark.parametrize("content", [b"old descriptor", b"old patch 2"])
+@pytest.mark.parametrize("is_backup_partial", [False, True])
+def test_partial_restore_replaces_neither_an_intact_backup_nor_an_intact_replica(
+    tmp_path, node, content, is_backup_partial
+):
+    commit_jobs(node, write_job(node, "old"), write_job(node, "new"))
+    create_backup(node, intact := tmp_path / "intact")
+    intact_record, damaged = read_record(node / "data"), tmp_path / "damaged"
+    if is_backup_partial:
+        flip_bit(node / "data" / "blobs" / compute_digest(content), 0)
+        with pytest.raises(IntegrityError):
+            create_backup(node, damaged)
+    else:
+        flip_bit(shutil.copytree(intact, damaged) / "blobs" / compute_digest(content), 0)
+    shutil.rmtree(node / "data")
+
+    with pytest.raises(IntegrityError, match="old (is left out|lacks a patch)"):
+        restore_backup(damaged, node)
+
+    assert not contains_record(read_record(node / "data"), intact_record)
+    with pytest.raises(ConflictError, match="left unchanged"):
+        create_backup(node, intact)
+    assert list_versions(intact) == {"old": 2, "new": 2}
+    create_backup(node, tmp_path / "next")
+    shutil.rmtree(node / "data")
+    assert restore_backup(tmp_path / "next", node).get_job("new").latest_version == 2
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_spare_record_replaces_a_missing_one(tmp_path, node):
+    commit_jobs(node, write_job(node, "first"))
+    create_backup(node, directory := tmp_path / "backup")
+    shutil.rmtree(node / "data")
+    (directory / RECORD_FILE_NAME).unlink()
+    assert restore_backup(directory, node).get_job("first").latest_version == 2

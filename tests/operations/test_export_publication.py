@@ -7,6 +7,7 @@ import pytest
 from fedlap.model.provenance import get_sidecar_path
 from fedlap.operations.exports import gguf_export
 from fedlap.protocol.errors import ConflictError
+from fedlap.storage.locks import wait_for_directory_lock
 
 
 def write_output(path, content):
@@ -46,3 +47,11 @@ def test_export_that_was_interrupted_between_its_two_renames_can_be_repeated(tmp
     export_file(tmp_path / "a.gguf", b"second")
 
     assert read_files(tmp_path) == {"a.gguf": b"second", "a.gguf.provenance.json": b"second"}
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+@pytest.mark.timeout(30)
+def test_export_ends_although_another_program_holds_a_lock_of_the_directory(tmp_path):
+    with wait_for_directory_lock(tmp_path):
+        export_file(tmp_path / "a.gguf", b"first")
+    assert (tmp_path / "a.gguf").read_bytes() == b"first"
