@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from tests.support.cluster import release_new_ports
 from tests.support.hash_seed import restart_with_fixed_hash_seed
 
 
@@ -21,3 +22,9 @@ def pytest_xdist_auto_num_workers():
 def randomise_child_hash_seeds():
     """Nodes and clients that tests start have different hash seeds, as in production."""
     del os.environ["PYTHONHASHSEED"]
+
+
+@pytest.fixture(autouse=True)
+def release_ports():
+    with release_new_ports():
+        yield

@@ -344,37 +344,65 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [E1: two jobs were admitted on one budget](r6-E1-one-budget-for-two-jobs.md)
 - [E2: `budget show` was wrong, and affordable jobs were refused](r6-E2-budget-show.md)
 - [E3: a plan took missing data for none](r6-E3-missing-data-in-plans.md)
+- [F1: an evaluation's mean or interval was wrong](r6-F1-evaluation-mean-and-interval.md)
+- [F2: the self-pause missed rises silently, stated a false threshold, and miscounted](r6-F2-self-pause.md)
 - [F4: `eval` and Jinja tokenised unlike the compiled template, and no small client could train a Qwen2 GGUF file](r6-F4-two-tokenizers.md)
 - [F5: a GGUF file was trained on other tokens, prompts or logits than llama.cpp uses](r6-F5-gguf-unlike-llama-cpp.md)
 - [F6: excluded text and escaped special tokens were trained, and a zero-filled first record hid all chats](r6-F6-excluded-text-and-escapes.md)
 - [G1: a withdrawal just before round 1 crashed the job's runner](r6-G1-withdrawal-before-round-one.md)
+- [G2: a job that could not commit starved the others, and jobs passed clients back and forth](r6-G2-stalled-job-keeps-clients.md)
+- [G3: a download that moved was taken for a stall](r6-G3-download-progress.md)
+- [G3: a change of job deleted a partial download, and a GGUF job's trained values](r6-G3-downloads-lost-at-job-change.md)
+- [G3: a client stayed with a wrong rate or a bad source](r6-G3-wrong-rate-or-source.md)
 - [G4: a continuation's downloads deadlocked an aggregator's builds](r6-G4-build-deadlock.md)
 - [G4: an aggregator forgot ended jobs that clients still needed](r6-G4-ended-jobs.md)
 - [G4: one jump's URL served different bytes](r6-G4-jump-bytes.md)
 - [G4: a restarted aggregator told a job's members that they were not invited](r6-G4-loading-job.md)
 - [G5: `cluster drain` returned too early or never](r6-G5-drain.md)
 - [G5: spool quotas assumed that every job uploads](r6-G5-spool-quotas.md)
+- [G6: a candidate that was still copying a model blocked all commits](r6-G6-lagging-candidate.md)
+- [G6: with one of five dead, a restart of two halted the cluster](r6-G6-one-of-five.md)
+- [G6: the leader deleted a round's blobs while it replicated them](r6-G6-pins-end-during-replication.md)
+- [G7: full disks of unequal size never recovered](r6-G7-full-disks.md)
+- [G7: a submission that was refused for space deleted no surplus job](r6-G7-refused-submission.md)
 - [G8: a deposed leader answered the policy and eligible-clients requests](r6-G8-deposed-leader-policy.md)
+- [G8: a download was told that a blob under repair does not exist](r6-G8-repair-reads-as-lost.md)
 - [G9: a custom trainer's stale cancel event ended its client, and a hung call kept it from stopping](r6-G9-custom-trainer-ends-or-hangs-client.md)
 - [G9: an evaluation ended the clients of a running job](r6-G9-evaluation-ends-clients.md)
+- [G9: `eval --federated` never returned if too few phones answered](r6-G9-evaluation-timeout.md)
 - [G10: permitted releases of msgspec corrupted memory](r6-G10-msgspec-corrupts-memory.md)
 - [H1: printed steps omitted the issuer, and `upgrade --check` the cancellation of jobs](r6-H1-steps-omit-issuer.md)
 - [H2, H7, H8: the funnel showed departed clients as counted, and blamed clients for an outage](r6-H2-funnel.md)
+- [H4: a private job spent its budget on updates without work, with "No problems"](r6-H4-updates-without-work.md)
 - [H5: the dashboard showed budgets from before a submission](r6-H5-old-budgets.md)
+- [H6: the dashboard said "No problems" while a client's loss was NaN](r6-H6-diverged-minority.md)
+- [H9: one missed evaluation turned "Yes" into "No clear change"](r6-H9-missed-evaluation.md)
 - [K2: a single key holder confirmed a revocation that only its disk had](r6-K2-single-key-holder-revocation.md)
 - [K4: `key-holder merge` counts two equal branches of release 0.3.0 once](r6-K4-equal-branches.md)
+- [K14: one forger decides a small masked job's self-pause (open)](r6-K14-forged-self-pause.md)
 - [K17: a replaced machine stays admitted if a wrong clock gave it the later serial](r6-K17-later-serial.md)
 - [K19: an export without its provenance file passed as a pretrained model](r6-K19-export-without-provenance.md)
+- [K30: a job of few local steps diverged for all its rounds](r6-K30-few-local-steps.md)
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
+- [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
+- [New: cancelling the middle job of a chain admitted two jobs on one budget](r6-new-chain-releases-reservation.md)
+- [new: after a suspension, a client's charge showed whether it had chats](r6-new-charge-depends-on-load.md)
+- [new: one flipped bit in a cache kept clients with short tasks from ever getting the model](r6-new-corrupt-cache-and-short-tasks.md)
 - [new: one flipped bit in issued_profile.json ended a client at every start](r6-new-corrupt-issued-profile.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
 - [new: the signing certificate expired without an alert, and exports then failed `verify`](r6-new-expired-signing-certificate.md)
+- [An export under `flock DIRECTORY` hung](r6-new-export-hangs-under-flock.md)
 - [`clients_failing` divided by the whole fleet](r6-new-failing-share.md)
 - [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
+- [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
 - [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
+- [A partial restore replaced an intact replica or backup](r6-new-partial-restore-deletes-intact-copy.md)
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
+- [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
+- [New: a paused job could not be resumed because of a job that awaited it](r6-new-resumption-refused-for-successor.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
+- [new: a seeded GGUF file on a disconnected file system ended the client](r6-new-unreachable-seed.md)

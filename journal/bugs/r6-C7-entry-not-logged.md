@@ -8,4 +8,6 @@
 
 **Tests.** `test_next_leader_logs_the_entries_of_the_last_write` in `tests/operations/test_audit_log.py`. The script passes.
 
+`test_leader_logs_the_audit_entry_of_a_restore_once` now compares the lines by index, and still requires the restore once.
+
 **Cost.** A failover can repeat lines.

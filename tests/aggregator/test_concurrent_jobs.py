@@ -166,7 +166,6 @@ async def test_jobs_take_turns_on_a_spool_for_one_update(tmp_path):
             await item.seal_round(1)
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 async def test_job_whose_deadline_is_extended_for_ever_loses_its_turn(tmp_path, monkeypatch):
     async def send_upload():
         await exchange_reports(leader, rounds=(AnnouncedRound(1, ("client",), next(deadlines)),))

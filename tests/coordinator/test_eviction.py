@@ -195,7 +195,7 @@ async def test_a_later_leader_reports_a_dead_aggregator_until_it_is_drained_whil
         await cluster.operator.control_job("tiny", "pause")
         reports = []
         await drain_aggregator(cluster.operator, holder_id, reports.append)
-        assert reports[-1].startswith(f"{holder_id} holds") and "is paused" in reports[-1]
+        assert reports[-1].startswith(f"{holder_id} holds") and "job tiny is paused" in reports[-1]
         await cluster.operator.drain_aggregator(holder_id, is_draining=False)
         for device in devices:
             await device.stop_client()

@@ -232,5 +232,7 @@ async def test_leader_logs_the_audit_entry_of_a_restore_once(deployment, tmp_pat
         for job_id in ("first", "second"):
             async with deployment.run_coordinator():
                 await deployment.submit_job(job_id)
-    actions = [record.action for record in caplog.records if record.message == "audit"]
-    assert actions == ["submit", "restore", "submit", "submit"]
+    lines = [(record.index, record.action) for record in caplog.records if record.message == "audit"]
+    # A new leader repeats the entries of the last write, which its predecessor may not have logged.
+    assert list(dict.fromkeys(lines)) == list(enumerate(["submit", "restore", "submit", "submit"]))
+    assert lines.count((1, "restore")) == 1

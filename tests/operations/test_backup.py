@@ -99,6 +99,7 @@ def test_backup_without_its_record_keeps_its_blobs(tmp_path, nodes, caplog):
     commit_job(nodes[0], 1)
     create_backup(nodes[0], tmp_path / "backup")
     record_path = (tmp_path / "backup" / "record.json").rename(tmp_path / "record.json")
+    (tmp_path / "backup" / ".spare").rename(tmp_path / "spare")
 
     for index in (2, 3):
         commit_job(nodes[0], index, Lineage("other"))

@@ -176,7 +176,6 @@ def test_restore_survives_a_flipped_bit_in_the_state_itself(tmp_path, node, file
     assert list_versions(node / "data") == {"first": 2}
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 @pytest.mark.parametrize("content", [b"old descriptor", b"old patch 2"])
 @pytest.mark.parametrize("is_backup_partial", [False, True])
 def test_partial_restore_replaces_neither_an_intact_backup_nor_an_intact_replica(
@@ -193,7 +192,7 @@ def test_partial_restore_replaces_neither_an_intact_backup_nor_an_intact_replica
         flip_bit(shutil.copytree(intact, damaged) / "blobs" / compute_digest(content), 0)
     shutil.rmtree(node / "data")
 
-    with pytest.raises(IntegrityError, match="old (is left out|lacks a patch)"):
+    with pytest.raises(IntegrityError, match=r"old (is left out|lacks a patch)"):
         restore_backup(damaged, node)
 
     assert not contains_record(read_record(node / "data"), intact_record)
@@ -205,7 +204,6 @@ def test_partial_restore_replaces_neither_an_intact_backup_nor_an_intact_replica
     assert restore_backup(tmp_path / "next", node).get_job("new").latest_version == 2
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_spare_record_replaces_a_missing_one(tmp_path, node):
     commit_jobs(node, write_job(node, "first"))
     create_backup(node, directory := tmp_path / "backup")

@@ -7,7 +7,7 @@ import os
 import random
 import socket
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -30,7 +30,7 @@ ValueT = TypeVar("ValueT")
 _PORT_RANGE = range(12_000, 32_000)
 _BASE_PORT_RANGE = range(10_000, _PORT_RANGE.start, 50)
 TEST_POLICY = PrivacyPolicy(min_sum_size=2, allow_plain_updates=True, max_epsilon="inf")
-_reservations: list[socket.socket] = []
+_reservations: list[contextlib.ExitStack] = []
 
 
 def reserve_port(port_count: int = 1) -> int:
@@ -38,13 +38,13 @@ def reserve_port(port_count: int = 1) -> int:
     generator = random.Random(os.urandom(8))
     while True:
         first_port = generator.choice(_PORT_RANGE)
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             for port in range(first_port, first_port + port_count):
                 # A UDP socket on the same number is the reservation; it leaves the TCP port free.
-                _reservations.append(socket.socket(type=socket.SOCK_DGRAM))
-                _reservations[-1].bind(("127.0.0.1", port))
+                stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
                 with socket.socket() as probe:
                     probe.bind(("127.0.0.1", port))
+            _reservations.append(stack.pop_all())
             return first_port
 
 
@@ -52,13 +52,22 @@ def reserve_base_port() -> int:
     """Return a `base_port` for create_cluster. One reservation covers all ports up to the next one."""
     while True:
         base_port = random.Random(os.urandom(8)).choice(_BASE_PORT_RANGE)
-        _reservations.append(socket.socket(type=socket.SOCK_DGRAM))
-        with contextlib.suppress(OSError):
-            _reservations[-1].bind(("127.0.0.1", base_port))
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", base_port))
             # A server that is no test reserves nothing.
             for port in range(base_port, base_port + _BASE_PORT_RANGE.step):
                 socket.create_server(("127.0.0.1", port)).close()
+            _reservations.append(stack.pop_all())
             return base_port
+
+
+@contextlib.contextmanager
+def release_new_ports() -> Iterator[None]:
+    """Otherwise the reservations of a whole run leave no consecutive ports."""
+    reservation_count = len(_reservations)
+    yield
+    while len(_reservations) > reservation_count:
+        _reservations.pop().close()
         _reservations.pop().close()
 
 

@@ -91,7 +91,8 @@ class ExchangeService:
             for job_id, replies in self._check_ins.invitations.jobs.items():
                 if session := self._state.sessions.get(job_id):
                     session.quota.is_running = replies.job.state == "running"
-                    session.quota.record_need(replies.get_last_deadline())
+                    numbers = [item.round for item in replies.job.rounds if item.deadline_seconds is not None]
+                    session.quota.record_deadline(max(numbers, default=0), replies.get_last_deadline())
             sample = self._check_ins.fleet_sample
             snapshot = sample.create_snapshot(time.monotonic()) if message.needs_fleet_snapshot else None
             status = replace(

@@ -26,7 +26,7 @@ from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.layout import BYTES_PER_PARAMETER
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
-from fedlap.storage.locks import wait_for_directory_lock
+from fedlap.storage.locks import lock_output_directory
 from fedlap.storage.scratch import delete_orphaned_directories, open_scratch_directory
 
 _SCRATCH_PREFIX = ".fedlap-export-"
@@ -112,7 +112,7 @@ def stage_export(output_directory: Path) -> Iterator[Path]:
         yield directory
         sync_files([path for path in directory.rglob("*") if path.is_file()])
         if is_existing:
-            with wait_for_directory_lock(output_directory):
+            with lock_output_directory(output_directory):
                 _require_empty_directory(output_directory, scratch_directory.parent)
                 # No loader accepts the directory before it has the weights.
                 for path in sorted(directory.iterdir(), key=lambda path: path.name == WEIGHTS_FILE_NAME):

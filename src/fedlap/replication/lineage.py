@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.operator_messages import ConflictReason
 from fedlap.replication.messages import EMPTY_RECORD, Fork, Lineage, Record, Term
 
@@ -42,6 +43,12 @@ def list_origins(record: Record) -> tuple[Fork, ...]:
 
 def create_restored_lineage(backup: Record) -> Lineage:
     return Lineage(RESTORED_ID, "restore", list_origins(backup), is_provisional=True)
+
+
+def create_partial_lineage(backup: Record) -> Lineage:
+    """For a restore that lacks some of the data of `backup`'s position, so it includes no other record."""
+    fork = Fork(f"partial-{compute_digest(backup.payload or b'')[:16]}", backup.position)
+    return Lineage(RESTORED_ID, "restore", (fork,), is_provisional=True)
 
 
 def contains_record(record: Record, other: Record) -> bool:

@@ -36,12 +36,19 @@ class SpoolQuota:
         self.is_active = True
         self.needed_at = self.queued_at = time.monotonic()
         """Its last deadline or request, and since when it has waited for its turn on a small spool."""
+        self._deadline_round = 0
         self.reserved_bytes = 0
         self.peak_bytes = 0
         """The highest reserved_bytes."""
 
     def record_need(self, needed_at: float) -> None:
         self.needed_at = max(self.needed_at, needed_at)
+
+    def record_deadline(self, round_number: int, deadline: float) -> None:
+        """Only a round's first deadline counts, because one below min_updates is extended without end."""
+        if round_number > self._deadline_round:
+            self._deadline_round = round_number
+            self.record_need(deadline)
 
     def has_capacity(self, size_bytes: int) -> bool:
         """The spool may lack it too, while another job exceeds a quota that has just been lowered."""

@@ -172,6 +172,8 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     unread_list_aggregator_ids: tuple[str, ...] = ()
     """The aggregators that could not read a list at that time, and still cannot."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)
+    backup_losses: tuple[str, ...] = ()
+    """Only in a backup: what it lacks because of the damaged blobs of its source."""
     commands: Log[CommandOutcome] = msgspec.field(default_factory=Log)
     """Every pause, resume, cancel, drain and CDN command that an operator has requested."""
     unlogged_entry_count: int = 0

@@ -41,7 +41,12 @@ from fedlap.protocol.errors import (
 )
 from fedlap.protocol.log import Log
 from fedlap.replication import state_files
-from fedlap.replication.lineage import contains_record, create_restored_lineage, list_origins
+from fedlap.replication.lineage import (
+    contains_record,
+    create_partial_lineage,
+    create_restored_lineage,
+    list_origins,
+)
 from fedlap.replication.messages import EMPTY_RECORD, Record
 from fedlap.replication.storage.owned_blobs import OwnedBlobStore
 from fedlap.runtime.config import NodeConfig, load_node_config
@@ -59,7 +64,8 @@ class DamagedBackupError(IntegrityError):
 
     def __init__(self, damage: str, state: ServiceState, data_directory: Path) -> None:
         super().__init__(
-            f"{damage}. The rest is restored. To use another backup, move {data_directory} away first"
+            f"{damage}. The rest is restored; keep this backup, and back up into a new directory. "
+            f"To use another backup, move {data_directory} away first"
         )
         self.state = state
 
@@ -73,7 +79,8 @@ class _Copy(NamedTuple):
 
     def describe_errors(self) -> str:
         others = f", like {len(self.errors) - 1} more" if len(self.errors) > 1 else ""
-        return f"{self.errors[0]}{others}: {'; '.join(self.losses)}"
+        cause = self.errors[0] if self.errors else "the backup's source had damaged blobs"
+        return f"{cause}{others}: {'; '.join(self.losses)}"
 
     def raise_errors(self, outcome: str) -> None:
         if self.errors:
@@ -154,11 +161,11 @@ def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState
             if state_files.read_record(config.data_directory) != EMPTY_RECORD:
                 raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
             copy = _copy_ended_state(backup, backup_directory, config.data_directory, math.inf, config)
+            lineage = (create_partial_lineage if copy.losses else create_restored_lineage)(backup)
             state_files.write_record(
-                config.data_directory,
-                replace(copy.record, lineage=create_restored_lineage(backup), terms=backup.terms),
+                config.data_directory, replace(copy.record, lineage=lineage, terms=backup.terms)
             )
-    if copy.errors:
+    if copy.losses:
         raise DamagedBackupError(copy.describe_errors(), copy.state, config.data_directory)
     return copy.state
 
@@ -260,9 +267,11 @@ def _copy_ended_state(
     for job in state.jobs:
         if not job.has_ended:
             state = state.replace_job(replace(interrupt_job(job), is_restored=True))
+    losses = list(state.backup_losses)
     if restored_node is not None:
         state = replace(
             state,
+            backup_losses=(),
             aggregator_urls={},
             awaited_aggregator_ids=_list_awaited_aggregators(state, restored_node),
             draining_node_ids=(),
@@ -287,9 +296,10 @@ def _copy_ended_state(
     for digest in live_blobs - saved_blobs:
         copy_content(digest)
     _scrub_blobs(sorted(live_blobs & saved_blobs), copy_content, target_directory, scrub_seconds)
-    losses: list[str] = []
     if errors:
-        state, losses = remove_damaged_blobs(state, errors.keys(), target)
+        state, new_losses = remove_damaged_blobs(state, errors.keys(), target)
+        losses += new_losses
+        state = replace(state, backup_losses=() if restored_node else tuple(losses))
         record = create_record(record.position, state, target, target.verify_blob)
     return _Copy(state, record, list(errors.values()), losses)
 

@@ -42,12 +42,13 @@ def open_blobs(directory: Path) -> BlobStore:
 
 
 def read_saved_record(backup_directory: Path) -> Record:
+    spare_directory = backup_directory / _SPARE_DIRECTORY_NAME
     try:
-        return state_files.read_record(backup_directory)
+        record = state_files.read_record(backup_directory)
     except IntegrityError:
-        if (spare := state_files.read_record(backup_directory / _SPARE_DIRECTORY_NAME)).payload:
-            return spare
-        raise
+        if not (record := state_files.read_record(spare_directory)).payload:
+            raise
+    return record if record.payload else state_files.read_record(spare_directory)
 
 
 def iterate_blobs(record: Record, read_index: Callable[[str], bytes]) -> Iterator[str]:
