@@ -13,7 +13,7 @@ from fedlap.protocol.errors import FedlapError, ForbiddenError
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH, Revocation
 from fedlap.runtime.config import load_node_config
 from tests.issuer.fleet import list_accepting_nodes
-from tests.revocations.test_list import DAY_SECONDS, read_entries
+from tests.revocations.test_list import DAY_SECONDS, has_stored_entry, read_entries
 from tests.support.cluster import create_http_client, wait_until
 
 
@@ -61,16 +61,20 @@ async def test_device_entries_outlast_the_lifetime_of_tokens_and_a_fast_clock(fl
         add_uptime(registry, DAY_SECONDS)
         uptimes.append(seconds)
 
-    async with fleet.run_issuer():
+    async with fleet.run_issuer(), open_operator_client(directory / "operator.toml") as operator:
         stolen = await fleet.enrol_device("a")
         await issuers.revoke_devices(directory, ["a"])
+        assert await list_accepting_nodes(directory, stolen) == []
+        await operator.add_revocation("subject:permanent")
         with monkeypatch.context() as patch:
             patch.setattr(time, "time", lambda: get_true_time() + 30 * DAY_SECONDS)
             patch.setattr(DeviceRegistry, "add_uptime", add_day)
             await wait_until(lambda: len(uptimes) > 6)
         assert await list_accepting_nodes(directory, stolen) == []
         assert len(await list_accepting_nodes(directory, await fleet.enrol_device("b"))) == 2
-    assert "device:a" in read_entries(directory)
+    assert sorted(read_entries(directory)) == ["device:a", "subject:permanent"]
+    for node_id in ("aggregator-1", "key-holder-1"):
+        assert has_stored_entry(get_node_directory(directory, node_id) / "data/revocations", "device:a")
 
 
 async def test_issuer_cannot_revoke_users(fleet):
