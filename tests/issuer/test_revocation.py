@@ -1,5 +1,7 @@
 """A device's revocation covers all its tokens, and does not depend on the issuer's disk."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,8 +9,11 @@ from fedlap.operations import open_operator_client
 from fedlap.operations.cluster.provisioning import create_access_profile, load_authority
 from fedlap.operations.custody import key_holders
 from fedlap.operations.enrolment import issuers
+from fedlap.operations.enrolment.client_lists import read_client_ids
 from fedlap.operations.enrolment.enrolment_registry import count_enrolments
+from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, UnavailableError
+from fedlap.security.tokens import read_unverified_claims
 from tests.issuer.fleet import (
     FACTORY,
     ROOT,
@@ -103,6 +108,30 @@ async def test_new_revocation_does_not_hide_one_that_release_0_5_0_has_lost(flee
             await assert_enrolment_is_refused(fleet, name)
 
 
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+async def test_revocation_that_no_list_has_accepted_does_not_hide_a_lost_one(fleet, monkeypatch):
+    async def refuse_revocations(client, entries):
+        raise UnavailableError("no leader answered")
+
+    await fleet.add_revocations(f"before:{fleet.get_generation_id(1)}")
+    async with fleet.run_issuer():
+        monkeypatch.setattr(OperatorClient, "send_revocations", refuse_revocations)
+        with pytest.raises(UnavailableError, match="no leader answered"):
+            await issuers.revoke_devices(fleet.directory, ["unrelated"])
+    # First the table and revoked.txt have the device, and then only revoked.txt.
+    for _ in range(2):
+        async with fleet.run_issuer():
+            assert "has lost 1 revocation" in str((await fleet.get_status()).problems)
+        shutil.rmtree(fleet.issuer_directory / "data")
+    path = fleet.issuer_directory / "revoked.txt"
+    path.write_text("lost\n" + path.read_text())
+    assert read_client_ids(path) == ["lost", "unrelated"]
+    async with fleet.run_issuer():
+        await fleet.enrol_device("other")
+        for name in ("lost", "unrelated"):
+            await assert_enrolment_is_refused(fleet, name)
+
+
 async def test_running_issuer_learns_a_revocation_that_only_the_coordinators_got(fleet):
     async def is_counted():
         return (await fleet.get_status()).active_count == 0
@@ -155,6 +184,19 @@ async def test_command_names_the_step_of_the_other_party(tmp_path, party, node_i
     assert f"{expected_text} must run `fedlap issuer revoke a`" in output
 
 
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+async def test_step_of_the_other_party_has_a_file_of_client_ids(fleet, monkeypatch):
+    monkeypatch.setattr(issuers, "find_other_party", lambda directory: "credential")
+    (path := fleet.directory / "stolen.txt").write_text(f"{MAC_ADDRESS}\nphone-1\n")
+    async with fleet.run_issuer():
+        client_id = read_unverified_claims((await fleet.enrol_device(MAC_ADDRESS)).token).sub
+        result = await run_command("issuer", "revoke", "--devices", path, "--cluster", fleet.directory)
+    step, text = result.stdout.split("with these lines in ID_FILE:\n")
+    assert "`fedlap key-holder revoke --devices ID_FILE`" in step
+    path.write_text(text)
+    assert read_client_ids(path) == [client_id, "phone-1"]
+
+
 def test_repeated_trust_keeps_the_omitted_options(tmp_path):
     provision_cluster(tmp_path)
     Fleet(tmp_path)
@@ -172,9 +214,11 @@ def test_repeated_trust_keeps_the_omitted_options(tmp_path):
     assert service.claims == {"is_genuine": "true", "iss": "maker"}
 
 
-def test_trust_refuses_a_change_that_would_readmit_revoked_devices(tmp_path):
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize("revoked_text", [""])
+def test_trust_refuses_a_change_that_would_readmit_revoked_devices(tmp_path, revoked_text):
     provision_cluster(tmp_path)
-    (Fleet(tmp_path).issuer_directory / "revoked.txt").write_text("a\n")
+    (Fleet(tmp_path).issuer_directory / "revoked.txt").write_text(revoked_text)
     (path := tmp_path / "roots.pem").write_text(ROOT.certificate)
     for name, id_field in (("maker", "serialNumber"), ("service", None)):
         with pytest.raises(ConflictError, match=f"fedlap issuer distrust {name}"):

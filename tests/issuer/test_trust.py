@@ -162,3 +162,16 @@ async def test_issuer_reports_an_id_that_two_services_attest(fleet):
         for service in (SERVICE, other, SERVICE):
             await fleet.enrol_device(service.attest_device("1"))
         assert "several devices enrol as 1." in str((await fleet.get_status()).problems)
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+async def test_roots_with_one_subject_and_no_key_identifiers_all_enrol(fleet):
+    chains = [create_chain(name) for name in ("rolled", "rolled", "ROLLED")]
+    weak_root, weak_device = create_chain("rolled", factory_key=rsa.generate_private_key(65537, 1024))
+    trust_text(fleet, "makers", "".join(root for root, _ in chains) + weak_root)
+    async with fleet.run_issuer():
+        for _, device in chains:
+            await fleet.enrol_device(device)
+        for reason, device in (("1024 bits", weak_device), ("signature failure", create_chain("rolled")[1])):
+            with pytest.raises(UnauthenticatedError, match=reason):
+                await fleet.enrol_device(device)

@@ -1,11 +1,16 @@
 """The leader signs only what it has checked, and only with a valid certificate."""
 
+import asyncio
+import logging
 import time
 from types import SimpleNamespace
 
 import pytest
 
+from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.state.store import StateStore
 from fedlap.model import provenance
+from fedlap.model.gguf.exporter import GgufExporter
 from fedlap.model.importer import import_checkpoint
 from fedlap.operations.exports.gguf_export import export_gguf
 from fedlap.operations.job_control.jobs import export_job
@@ -76,3 +81,56 @@ async def test_expired_signing_certificate_is_reported_and_signs_nothing(
         with pytest.raises(ConflictError, match="fedlap cluster renew"):
             await export_job(root, "job", tmp_path / "export", lambda *progress: None)
     assert not (tmp_path / "export").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+async def test_export_from_full_disks_commits_nothing(tmp_path, node_directory, monkeypatch, caplog):
+    async def refuse_write(store, state):
+        raise InvalidInputError("a write to a full disk ends the leadership")
+
+    caplog.set_level(logging.INFO, "fedlap")
+    async with open_users(node_directory) as (_, alice, _, eve):
+        await submit_gguf_job(alice, tmp_path)
+        await alice.control_job("job", "cancel")
+        with monkeypatch.context() as patch:
+            patch.setattr(DiskSpace, "_measure_free_bytes", lambda space: 0)
+            patch.setattr(StateStore, "_write_state", refuse_write)
+            assert await eve.get_signature("job", 0)
+            assert (await export_gguf(alice, "job", tmp_path / "tuned.gguf")).is_signed
+    records = [item for item in caplog.records if item.message == "audit" and item.action == "sign"]
+    assert [item.actor["subject"] for item in records] == ["eve", "alice"]
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize("matrix_type", [None, "Q8_0", "F32"])
+async def test_rebuild_writes_no_file_and_runs_outside_the_leader_s_process(
+    tmp_path, node_directory, monkeypatch, matrix_type
+):
+    def create_exporter(exporter, *arguments):
+        exporters.append(exporter)
+        initialise_exporter(exporter, *arguments)
+
+    exporters, initialise_exporter = [], GgufExporter.__init__
+    monkeypatch.setattr(GgufExporter, "__init__", create_exporter)
+    async with open_users(node_directory) as (_, alice, _, _):
+        await submit_gguf_job(alice, tmp_path)
+        monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
+        monkeypatch.setenv("TMPDIR", str(tmp_path / "missing"))
+        file = await export_gguf(alice, "job", tmp_path / "delta", matrix_type=matrix_type, as_delta=True)
+    assert file.is_signed and len(exporters) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+async def test_killed_rebuild_fails_only_its_request(tmp_path, node_directory, monkeypatch):
+    async def start_killed_process(*arguments, **options):
+        (process := await start_process(*arguments, **options)).kill()
+        return process
+
+    start_process = asyncio.create_subprocess_exec
+    async with open_users(node_directory) as (_, alice, _, _):
+        await submit_gguf_job(alice, tmp_path)
+        with monkeypatch.context() as patch:
+            patch.setattr(asyncio, "create_subprocess_exec", start_killed_process)
+            with pytest.raises(ConflictError, match=r"status -9.*memory"):
+                await export_gguf(alice, "job", tmp_path / "tuned.gguf")
+        assert (await export_gguf(alice, "job", tmp_path / "tuned.gguf")).is_signed
