@@ -83,7 +83,6 @@ async def test_expired_signing_certificate_is_reported_and_signs_nothing(
     assert not (tmp_path / "export").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 async def test_export_from_full_disks_commits_nothing(tmp_path, node_directory, monkeypatch, caplog):
     async def refuse_write(store, state):
         raise InvalidInputError("a write to a full disk ends the leadership")
@@ -101,7 +100,6 @@ async def test_export_from_full_disks_commits_nothing(tmp_path, node_directory, 
     assert [item.actor["subject"] for item in records] == ["eve", "alice"]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize("matrix_type", [None, "Q8_0", "F32"])
 async def test_rebuild_writes_no_file_and_runs_outside_the_leader_s_process(
     tmp_path, node_directory, monkeypatch, matrix_type
@@ -120,7 +118,6 @@ async def test_rebuild_writes_no_file_and_runs_outside_the_leader_s_process(
     assert file.is_signed and len(exporters) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 async def test_killed_rebuild_fails_only_its_request(tmp_path, node_directory, monkeypatch):
     async def start_killed_process(*arguments, **options):
         (process := await start_process(*arguments, **options)).kill()

@@ -136,6 +136,12 @@ class DiskSpace:
         reply = SpaceReply(await asyncio.to_thread(self._measure_free_bytes), size_bytes)
         await self._require_space({self._node.config.node_id: reply}, state, 0)
 
+    async def can_commit_record(self) -> bool:
+        """Return whether no disk is known to be full, or else this coordinator and a majority have space."""
+        config, replies = self._node.config, await self._query_coordinators(SpaceRequest({}))
+        ids = [node_id for node_id, reply in replies.items() if reply.free_bytes >= MIN_RESERVE_BYTES]
+        return len(ids) == len(replies) or (config.node_id in ids and 2 * len(ids) > len(config.coordinators))
+
     async def is_any_disk_full(self, state: ServiceState) -> bool:
         reserve_bytes = await self._compute_reserve(state, _RESERVED_PATCH_COUNT)
         replies = await self._query_coordinators(SpaceRequest({}))

@@ -63,7 +63,7 @@ class OperatorApi:
         self._require_leader = require_leader
         self._retention = Retention(node.config.retained_job_count)
         self._aggregator_peers = node.config.aggregators
-        self._signer = ExportSigner(node.credentials.manifest_key)
+        self._signer = ExportSigner(node.credentials.manifest_key, space)
         self._space = space
         self._staging = BlobStaging(blobs, self._space)
         self.routes = [

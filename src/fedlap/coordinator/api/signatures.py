@@ -1,24 +1,26 @@
 """Signatures of exports. The leader signs a GGUF file or a delta only after it has rebuilt the same bytes."""
 
 import asyncio
+import logging
 import time
-from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.export_digests import DigestRequest, compute_export_digest
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.service_state import JobRecord
-from fedlap.model.gguf.delta import DeltaHeader, write_delta_content
-from fedlap.model.gguf.exporter import GgufExporter, list_gguf_blobs
+from fedlap.model.gguf.delta import DeltaHeader
+from fedlap.model.gguf.exporter import list_gguf_blobs
 from fedlap.model.provenance import compute_signed_digest
 from fedlap.protocol.accountability import Actor, AuditEntry, FileRequest, SignatureReply
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
-from fedlap.protocol.manifest import ManifestChain
+from fedlap.runtime.audit_lines import log_audit_entry
 from fedlap.security.manifest_signatures import sign_manifest, verify_manifest_signature
 from fedlap.security.signing_keys import KeyPair
-from fedlap.storage.blobs import BlobStore, compute_file_digest
-from fedlap.storage.scratch import open_scratch_directory
+
+logger = logging.getLogger(__name__)
 
 _MAX_CACHED_FILES = 64
 
@@ -29,8 +31,8 @@ class _SignedFile(NamedTuple):
 
 
 class ExportSigner:
-    def __init__(self, key: KeyPair | None) -> None:
-        self._key = key
+    def __init__(self, key: KeyPair | None, space: DiskSpace) -> None:
+        self._key, self._space = key, space
         self._files: dict[tuple[str, FileRequest], asyncio.Task[_SignedFile]] = {}
         """By manifest digest and request, oldest first. Only the last one can be running."""
         self._recorded_signatures: set[tuple[int, Actor, str, str]] = set()
@@ -43,8 +45,8 @@ class ExportSigner:
         if (
             signature
             and (key := (leader.store.epoch, actor, job.job_id, digest)) not in self._recorded_signatures
+            and await self._record_signatures(leader, actor, job, f"manifest {digest} of version {version}")
         ):
-            await _record_signatures(leader, actor, job, f"manifest {digest} of version {version}")
             self._recorded_signatures.add(key)
         return SignatureReply(signature)
 
@@ -82,7 +84,7 @@ class ExportSigner:
                 f"has SHA-256 {file.digest}. Run `fedlap job export` with the coordinators' release"
             )
         digests = filter(None, (digest, file.reply.delta_digest))
-        await _record_signatures(
+        await self._record_signatures(
             leader, actor, job, *(f"file {item} as version {version}" for item in digests)
         )
         return file.reply
@@ -91,33 +93,38 @@ class ExportSigner:
         self, leader: Leader, job: JobRecord, version: int, request: FileRequest
     ) -> _SignedFile:
         chain = (await leader.blobs.load_chain(job)).copy_prefix(version + 1)
-        for digest in list_gguf_blobs(chain, version):
+        for digest in (digests := list_gguf_blobs(chain, version)):
             await leader.blobs.ensure_blob(digest)
-        try:
-            return await asyncio.to_thread(self._sign_rebuilt_file, chain, leader.blobs.store, request)
-        except OSError as error:
-            raise ConflictError(f"the leader cannot rebuild the file in order to sign it: {error}") from error
+        paths = {digest: leader.blobs.store.get_path(digest) for digest in digests}
 
-    def _sign_rebuilt_file(self, chain: ManifestChain, store: BlobStore, request: FileRequest) -> _SignedFile:
-        def sign_path(path: Path) -> tuple[str, str | None]:
-            digest = compute_file_digest(path)
-            return digest, self._sign_digest(compute_signed_digest(chain.head_digest, digest), is_file=True)
+        async def sign_content(delta_header: DeltaHeader | None) -> DeltaHeader:
+            try:
+                file = await compute_export_digest(
+                    DigestRequest(chain, paths, request.matrix_type, delta_header)
+                )
+            except OSError as error:
+                raise ConflictError(f"the leader cannot start the rebuild of the file: {error}") from error
+            signed_digest = compute_signed_digest(chain.head_digest, file.digest)
+            return replace(file, signature=self._sign_digest(signed_digest, is_file=True))
 
-        exporter = GgufExporter(chain, chain.latest_version, store.get_path)
-        with open_scratch_directory() as directory:
-            header_bytes, _ = exporter.write_file(model_path := directory / "model", request.matrix_type)
-            digest, signature = sign_path(model_path)
-            if not request.has_delta:
-                return _SignedFile(digest, SignatureReply(signature))
-            header = DeltaHeader(
-                base_header_bytes=exporter.base_header_bytes,
-                header_bytes=header_bytes,
-                size_bytes=model_path.stat().st_size,
-                digest=digest,
-                signature=signature,
-            )
-            write_delta_content(exporter.base_path, model_path, header, delta_path := directory / "delta")
-            return _SignedFile(digest, SignatureReply(signature, *sign_path(delta_path)))
+        model = await sign_content(None)
+        if not request.has_delta:
+            return _SignedFile(model.digest, SignatureReply(model.signature))
+        # A delta starts with the model's signature, so it takes a second pass.
+        delta = await sign_content(model)
+        return _SignedFile(model.digest, SignatureReply(model.signature, delta.digest, delta.signature))
+
+    async def _record_signatures(self, leader: Leader, actor: Actor, job: JobRecord, *details: str) -> bool:
+        """Return whether the audit log has them. With full disks, a commit would end the leadership."""
+        entries = [AuditEntry(time.time(), actor, "sign", job.job_id, detail) for detail in details]
+        if not await self._space.can_commit_record():
+            for entry in entries:
+                log_audit_entry(logger, entry)
+            return False
+        await leader.store.update_state(
+            lambda state: replace(state, audit_log=state.audit_log.append(*entries)), actor
+        )
+        return True
 
     def _sign_digest(self, digest: str, *, is_file: bool = False) -> str | None:
         if self._key is None:
@@ -137,10 +144,3 @@ def _get_manifest_digest(job: JobRecord, version: int) -> str:
     if version > job.latest_version:
         raise NotFoundError(f"job {job.job_id} has versions 0 to {job.latest_version}, not {version}")
     return job.manifest_digests[version]
-
-
-async def _record_signatures(leader: Leader, actor: Actor, job: JobRecord, *details: str) -> None:
-    entries = [AuditEntry(time.time(), actor, "sign", job.job_id, detail) for detail in details]
-    await leader.store.update_state(
-        lambda state: replace(state, audit_log=state.audit_log.append(*entries)), actor
-    )

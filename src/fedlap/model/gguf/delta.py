@@ -2,14 +2,15 @@
 
 import gzip
 import hashlib
+import io
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import numpy as np
 
-from fedlap.model.tensor_file import CHUNK_SIZE_BYTES
+from fedlap.model.tensor_file import CHUNK_SIZE_BYTES, read_file_chunks
 from fedlap.protocol.encoding import Count, Digest, Message, encode_message
 from fedlap.protocol.errors import IntegrityError
 
@@ -24,7 +25,7 @@ class DeltaHeader(Message, frozen=True, kw_only=True):
     """For the provenance file of the exported model."""
 
 
-def _iterate_xor(source: BinaryIO | gzip.GzipFile, base_path: Path, header: DeltaHeader) -> Iterator[bytes]:
+def _iterate_xor(source: io.BufferedIOBase, base_path: Path, header: DeltaHeader) -> Iterator[bytes]:
     """Yield `source` XOR the base, with the headers aligned and the tensors aligned."""
     ranges = ((0, header.header_bytes), (header.base_header_bytes, header.size_bytes - header.header_bytes))
     with base_path.open("rb") as base:
@@ -36,19 +37,35 @@ def _iterate_xor(source: BinaryIO | gzip.GzipFile, base_path: Path, header: Delt
                 size_bytes -= len(chunk)
 
 
-def write_delta_body(base_path: Path, model_path: Path, header: DeltaHeader, output: BinaryIO) -> None:
+class _ChunkReader(io.RawIOBase):
+    def __init__(self, chunks: Iterable[bytes]) -> None:
+        self._chunks, self._remainder = filter(None, chunks), memoryview(b"")
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        data = self._remainder or memoryview(next(self._chunks, b""))
+        size_bytes = min(len(buffer), len(data))
+        buffer[:size_bytes], self._remainder = data[:size_bytes], data[size_bytes:]
+        return size_bytes
+
+
+def iterate_delta_content(
+    base_path: Path, model_chunks: Iterable[bytes], header: DeltaHeader
+) -> Iterator[bytes]:
+    """Yield the part of a delta that follows its provenance. It does not depend on the chunks' sizes."""
+    yield encode_message(header) + b"\n"
     # The input has runs of zeros, but no other repetition.
     compressor = zlib.compressobj(wbits=16 + zlib.MAX_WBITS, strategy=zlib.Z_RLE)
-    with model_path.open("rb") as model:
-        output.writelines(map(compressor.compress, _iterate_xor(model, base_path, header)))
-    output.write(compressor.flush())
+    model = io.BufferedReader(_ChunkReader(model_chunks))
+    yield from map(compressor.compress, _iterate_xor(model, base_path, header))
+    yield compressor.flush()
 
 
 def write_delta_content(base_path: Path, model_path: Path, header: DeltaHeader, output_path: Path) -> None:
-    """Write the part of a delta that follows its provenance."""
     with output_path.open("wb") as output:
-        output.write(encode_message(header) + b"\n")
-        write_delta_body(base_path, model_path, header, output)
+        output.writelines(iterate_delta_content(base_path, read_file_chunks(model_path), header))
 
 
 def apply_delta_body(base_path: Path, body: BinaryIO, header: DeltaHeader, output_path: Path) -> None:

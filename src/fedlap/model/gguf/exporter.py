@@ -101,16 +101,14 @@ class GgufExporter:
         self._reader = GgufHeader(self.base_path).reader
         self.base_header_bytes = int(self._reader.data_offset)
         self._tensors = {tensor.name: tensor for tensor in self._base.tensors}
+        self._sources = {
+            tensor.data_offset: tensor.data.reshape(-1).view(np.uint8) for tensor in self._reader.tensors
+        }
 
     def write_file(self, path: Path, matrix_type: GgufType | None) -> tuple[int, RoundingError]:
         """Return the size of the header, and the error. Trained matrices get at least `matrix_type`."""
-        layout = self._chain.descriptor.layout
-        trained = [self._tensors[item.name] for block in layout.blocks for item in block.tensors]
-        types = {tensor.offset: _choose_type(tensor, matrix_type) for tensor in trained}
+        layout, sources, types = self._chain.descriptor.layout, self._sources, self._choose_types(matrix_type)
         header, offsets, size_bytes = self._create_header(types)
-        sources = {
-            tensor.data_offset: tensor.data.reshape(-1).view(np.uint8) for tensor in self._reader.tensors
-        }
         with path.open("wb") as file:
             file.write(header)
             file.truncate(size_bytes)
@@ -131,6 +129,48 @@ class GgufExporter:
         with ThreadPoolExecutor(_THREAD_COUNT) as pool:
             errors = [astuple(item)[1:] for item in pool.map(write_block, range(len(layout.blocks)))]
         return len(header), RoundingError(layout.noise_sensitivity, *np.sum(errors, axis=0).tolist())
+
+    def stream_file(self, matrix_type: GgufType | None) -> tuple[int, int, Iterator[bytes]]:
+        """Return the header's size, the size and the bytes of write_file's file. Hold one block at a time."""
+        header, offsets, size_bytes = self._create_header(types := self._choose_types(matrix_type))
+        blocks = {
+            self._tensors[item.name].offset: index
+            for index, block in enumerate(self._chain.descriptor.layout.blocks)
+            for item in block.tensors
+        }
+        loaded: dict[int, tuple[TensorLayout, Bits]] = {}
+
+        def iterate_tensor(offset: int) -> Iterator[bytes]:
+            source = self._sources[offset]
+            if offset not in types:
+                yield from read_file_chunks(self.base_path, offset, source.size)
+                return
+            if offset not in loaded:
+                loaded.clear()
+                for item in self._iterate_trained_tensors(blocks[offset]):
+                    loaded[self._tensors[item[0].name].offset] = item
+            layout, bits = loaded[offset]
+            # Unlike the mapping of the base, this copy leaves the resident set again.
+            source = np.fromfile(self.base_path, np.uint8, source.size, offset=offset)
+            tensor, error = self._tensors[layout.name], RoundingError(None)
+            yield from map(bytes, _change_tensor(layout, tensor, source, bits, types[offset], error))
+
+        def iterate_file() -> Iterator[bytes]:
+            yield header
+            for offset in offsets:
+                tensor_bytes = 0
+                for chunk in iterate_tensor(offset):
+                    tensor_bytes += len(chunk)
+                    yield chunk
+                yield bytes(-tensor_bytes % int(self._reader.alignment))
+
+        return len(header), size_bytes, iterate_file()
+
+    def _choose_types(self, matrix_type: GgufType | None) -> dict[int, GgufType]:
+        """Return the type of each trained tensor, by its offset in the base."""
+        blocks = self._chain.descriptor.layout.blocks
+        trained = [self._tensors[item.name] for block in blocks for item in block.tensors]
+        return {tensor.offset: _choose_type(tensor, matrix_type) for tensor in trained}
 
     def _iterate_trained_tensors(self, block: int) -> Iterator[tuple[TensorLayout, Bits]]:
         layout = self._chain.descriptor.layout.blocks[block]
