@@ -164,7 +164,6 @@ async def test_issuer_reports_an_id_that_two_services_attest(fleet):
         assert "several devices enrol as 1." in str((await fleet.get_status()).problems)
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 async def test_roots_with_one_subject_and_no_key_identifiers_all_enrol(fleet):
     chains = [create_chain(name) for name in ("rolled", "rolled", "ROLLED")]
     weak_root, weak_device = create_chain("rolled", factory_key=rsa.generate_private_key(65537, 1024))

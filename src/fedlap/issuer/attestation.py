@@ -103,7 +103,7 @@ class AttestationVerifier:
                 return roots
             except ChainError as error:
                 errors.append(error)
-        reason = str(max(errors, key=lambda item: item.has_trusted_root)) if errors else "the issuer has none"
+        reason = str(max(errors, key=lambda item: item.relevance)) if errors else "the issuer has none"
         raise UnauthenticatedError(
             f"the device's certificate has no valid chain to a trusted root: {reason[:_MAX_REASON_LENGTH]}"
         )

@@ -1,6 +1,7 @@
 """Verifies device certificates by RFC 5280. The verifier of `cryptography` accepts only the Web PKI's."""
 
 import datetime
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 from cryptography import x509
@@ -13,30 +14,50 @@ from fedlap.security.signing_keys import MIN_RSA_KEY_BITS
 
 UNTRUSTED_CODES = (2, 18, 19, 20, 21)
 """OpenSSL's X509_V_ERR values for a chain without a trusted root."""
+_UNKNOWN_ROOT, _SAME_SUBJECT, _OWN_ROOT = range(3)
+# 7 is a bad signature, as from another root with the same subject.
+_RELEVANCE_BY_CODE = dict.fromkeys(UNTRUSTED_CODES, _UNKNOWN_ROOT) | {7: _SAME_SUBJECT}
 _MIN_CURVE_BITS = 256
 
 
 class ChainError(ValueError):
-    def __init__(self, reason: str, has_trusted_root: bool = True) -> None:
+    def __init__(self, reason: str, relevance: int = _OWN_ROOT) -> None:
         super().__init__(reason)
-        self.has_trusted_root = has_trusted_root
+        self.relevance = relevance
+        """Of several roots' errors, the highest is the likeliest to come from the chain's own root."""
 
 
 class ChainVerifier:
     def __init__(self, roots: Iterable[x509.Certificate]) -> None:
-        self._store = crypto.X509Store()
-        self._store.set_flags(crypto.X509StoreFlags.PARTIAL_CHAIN)  # An intermediate may be trusted.
-        for root in roots:
-            self._store.add_cert(crypto.X509.from_cryptography(root))
+        # OpenSSL tries only one root per subject, so no store has two.
+        self._stores = defaultdict[int, crypto.X509Store](crypto.X509Store)
+        subject_counts = Counter[int]()
+        for root in map(crypto.X509.from_cryptography, roots):
+            store = self._stores[subject_counts[subject_hash := root.subject_name_hash()]]
+            subject_counts[subject_hash] += 1
+            store.set_flags(crypto.X509StoreFlags.PARTIAL_CHAIN)  # An intermediate may be trusted.
+            store.add_cert(root)
 
     def verify_chain(self, chain: Sequence[x509.Certificate], now: datetime.datetime) -> None:
         """Raise ChainError unless the first certificate of `chain` leads to a root. `now` is in UTC."""
-        self._store.set_time(now)
+        errors = [ChainError("no root is trusted", _UNKNOWN_ROOT - 1)]
+        for store in self._stores.values():
+            try:
+                return self._verify_with_store(store, chain, now)
+            except ChainError as error:
+                errors.append(error)
+        raise max(errors, key=lambda item: item.relevance)
+
+    @staticmethod
+    def _verify_with_store(
+        store: crypto.X509Store, chain: Sequence[x509.Certificate], now: datetime.datetime
+    ) -> None:
+        store.set_time(now)
         try:
             leaf, *intermediates = map(crypto.X509.from_cryptography, chain)
-            verified = crypto.X509StoreContext(self._store, leaf, intermediates).get_verified_chain()
+            verified = crypto.X509StoreContext(store, leaf, intermediates).get_verified_chain()
         except crypto.X509StoreContextError as error:
-            raise ChainError(str(error), error.errors[0] not in UNTRUSTED_CODES) from None
+            raise ChainError(str(error), _RELEVANCE_BY_CODE.get(error.errors[0], _OWN_ROOT)) from None
         except crypto.Error as error:
             raise ChainError(f"OpenSSL cannot parse it: {error}") from None
         finally:
