@@ -52,7 +52,6 @@ def test_restore_without_a_readable_authority_prints_the_remedy(tmp_path, node_d
     assert "token issue NEW_NAME" in output
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_move_avoids_the_subject_that_the_former_cluster_may_have_revoked_later(tmp_path, node_directory):
     deployed_directory = shutil.copytree(node_directory, tmp_path / "host" / "coordinator-1")
     for index, directory in enumerate((deployed_directory, node_directory)):

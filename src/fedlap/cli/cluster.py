@@ -326,14 +326,16 @@ def create_backup(
     typer.echo(f"Saved:\n{backup.format_jobs(state)}")
 
 
-def _replace_revoked_operator(node_directory: Path, entries: set[str]) -> None:
+def _replace_revoked_operator(node_directory: Path, entries: set[str], fingerprints: tuple[str, ...]) -> None:
     """Keep operator.toml valid under the restored revocation `entries`, or print the command that does."""
     from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME, has_authority
-    from fedlap.operations.enrolment.revocation_entries import replace_revoked_operator
+    from fedlap.operations.enrolment.revocation_entries import is_from_other_cluster, replace_revoked_operator
     from fedlap.protocol.errors import FedlapError
 
     directory = node_directory.absolute().parent.parent
     try:
+        if is_from_other_cluster(node_directory, fingerprints):
+            entries = entries | {"subject:operator"}  # An aggregator's disk can still bring this entry.
         if entries and has_authority(directory):
             if subject := replace_revoked_operator(directory, entries):
                 report_replaced_operator(directory / OPERATOR_PROFILE_NAME, subject)
@@ -343,8 +345,8 @@ def _replace_revoked_operator(node_directory: Path, entries: set[str]) -> None:
         typer.echo(f"{directory / OPERATOR_PROFILE_NAME} is unchanged, and may be revoked: {error}", err=True)
     if "subject:operator" in entries:
         typer.echo(
-            "The backup revokes subject:operator, which a new cluster's operator.toml has. Replace its token "
-            "with `fedlap token issue NEW_NAME --role operator --output cluster/operator.toml`."
+            "That history may revoke subject:operator, which a new cluster's operator.toml has. Replace its "
+            "token with `fedlap token issue NEW_NAME --role operator --output cluster/operator.toml`."
         )
 
 
@@ -362,7 +364,7 @@ def restore_backup(
     except backup.DamagedBackupError as error:
         state, damage = error.state, error
     typer.echo(f"Restored:\n{backup.format_jobs(state)}")
-    _replace_revoked_operator(node_directory, set(state.revocations))
+    _replace_revoked_operator(node_directory, set(state.revocations), state.authority_fingerprints)
     typer.echo("Start all nodes. Continue an interrupted job with `fedlap job submit JOB_FILE --from JOB`.")
     typer.echo(
         "If the key holders are new, first run `fedlap key-holder merge` on each former one's data "

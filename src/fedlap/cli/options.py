@@ -122,7 +122,7 @@ def resolve_dangling_link(path: Path) -> Path:
 
 def report_replaced_operator(profile_path: Path, subject: str) -> None:
     typer.echo(
-        f"That history revokes the token in {profile_path}, which now has one for subject {subject}. "
+        f"That history may revoke the token in {profile_path}, which now has one for subject {subject}. "
         "Replace any copy of that file."
     )
 

@@ -1,7 +1,7 @@
 """Relates revocation entries to the credentials of a cluster directory or a key holders' directory."""
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,7 +13,11 @@ from fedlap.operations.cluster.provisioning import (
     load_authority,
 )
 from fedlap.protocol.errors import ConflictError, InvalidInputError
+from fedlap.runtime.config import load_node_config
+from fedlap.security.certificates import load_certificates
+from fedlap.security.files import load_node_credentials
 from fedlap.security.machines import GRANT_NAME, parse_machine_id
+from fedlap.security.manifest_signatures import get_fingerprint
 from fedlap.security.tokens import read_unverified_claims
 from fedlap.storage.locks import wait_for_directory_lock
 from fedlap.transport.config import load_access_profile, write_access_profile
@@ -40,6 +44,14 @@ def replace_revoked_operator(directory: Path, entries: Iterable[str]) -> str | N
         token = load_authority(directory).create_token_issuer().issue_token("operator", subject)
         write_access_profile(profile_path, replace(profile, token=token))
     return subject
+
+
+def is_from_other_cluster(node_directory: Path, authority_fingerprints: Collection[str]) -> bool:
+    """Return whether a backup with `authority_fingerprints` names none of this node's authorities."""
+    credentials = load_node_credentials(load_node_config(node_directory).credentials_path)
+    certificates = load_certificates(credentials.authority_certificates + credentials.retired_certificates)
+    own_fingerprints = set(map(get_fingerprint, certificates))
+    return bool(authority_fingerprints) and own_fingerprints.isdisjoint(authority_fingerprints)
 
 
 def reject_foreign_machine(directory: Path, entry: str) -> None:
