@@ -108,7 +108,6 @@ async def test_new_revocation_does_not_hide_one_that_release_0_5_0_has_lost(flee
             await assert_enrolment_is_refused(fleet, name)
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 async def test_revocation_that_no_list_has_accepted_does_not_hide_a_lost_one(fleet, monkeypatch):
     async def refuse_revocations(client, entries):
         raise UnavailableError("no leader answered")
@@ -184,7 +183,6 @@ async def test_command_names_the_step_of_the_other_party(tmp_path, party, node_i
     assert f"{expected_text} must run `fedlap issuer revoke a`" in output
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 async def test_step_of_the_other_party_has_a_file_of_client_ids(fleet, monkeypatch):
     monkeypatch.setattr(issuers, "find_other_party", lambda directory: "credential")
     (path := fleet.directory / "stolen.txt").write_text(f"{MAC_ADDRESS}\nphone-1\n")
@@ -202,8 +200,11 @@ def test_repeated_trust_keeps_the_omitted_options(tmp_path):
     Fleet(tmp_path)
     (roots_path := tmp_path / "roots.pem").write_text(ROOT.certificate)
     (key_path := tmp_path / "key.pem").write_text(SERVICE.key.public)
+    for name in ("maker", "service"):
+        issuers.distrust_attester(tmp_path, name)
     issuers.trust_attester(tmp_path, "maker", roots_path, "serialNumber")
-    issuers.trust_attester(tmp_path, "service", key_path, "imei", "phones", {"iss": "maker"})
+    issuers.trust_attester(tmp_path, "service", key_path, "imei", "phones", {"is_genuine": "true"})
+    issuers.trust_attester(tmp_path, "service", key_path, claims={"iss": "maker"})
     roots_path.write_text(ROOT.certificate + FACTORY.certificate)
     key_path.write_text(public_key := Service().key.public)
     issuers.trust_attester(tmp_path, "maker", roots_path)
@@ -214,8 +215,7 @@ def test_repeated_trust_keeps_the_omitted_options(tmp_path):
     assert service.claims == {"is_genuine": "true", "iss": "maker"}
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
-@pytest.mark.parametrize("revoked_text", [""])
+@pytest.mark.parametrize("revoked_text", ["a\n", ""])
 def test_trust_refuses_a_change_that_would_readmit_revoked_devices(tmp_path, revoked_text):
     provision_cluster(tmp_path)
     (Fleet(tmp_path).issuer_directory / "revoked.txt").write_text(revoked_text)

@@ -195,8 +195,13 @@ def revoke_devices(
         )
     if scope := issuers.find_other_party(directory):
         party, group = _OTHER_PARTIES[scope]
-        arguments = "--devices FILE" if devices else derive_client_id(names[0])
+        client_ids = list(map(derive_client_id, names))
+        arguments, entry, ending = client_ids[0], f"device:{client_ids[0]}", "."
+        if devices:
+            arguments = entry = "--devices FILE"
+        if devices and client_ids != names:
+            entry, ending = "--devices ID_FILE", "\n".join([", with these lines in ID_FILE:", *client_ids])
         typer.echo(
             f"The other party's nodes still admit them: {party} must run `fedlap issuer revoke {arguments}` "
-            f"too, or without an issuer `fedlap {group} revoke {'' if devices else 'device:'}{arguments}`."
+            f"too, or without an issuer `fedlap {group} revoke {entry}`{ending}"
         )

@@ -15,6 +15,8 @@ from fedlap.transport.config import HttpsUrl
 SETTINGS_FILE_NAME = "issuer.toml"
 REVOKED_FILE_NAME = "revoked.txt"
 """One client id per line. `issuer revoke` writes it, and a starting issuer revokes them all."""
+LATER_IDS_MARKER = "#revoked-after-0.5.0"
+"""A line of that file. The ids below it do not make up for a lost revocation of release 0.5.0."""
 
 
 class CertificateRoots(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="certificate"):
@@ -90,6 +92,8 @@ def is_issuer_directory(directory: Path) -> bool:
     return (directory / SETTINGS_FILE_NAME).exists()
 
 
-def read_revoked_ids(directory: Path) -> list[str]:
+def read_revoked_ids(directory: Path) -> tuple[list[str], list[str]]:
+    """Return the ids above the first LATER_IDS_MARKER, and those below it."""
     path = directory / REVOKED_FILE_NAME
-    return path.read_text("utf-8-sig").split() if path.exists() else []
+    earlier, _, later = (path.read_text("utf-8-sig") if path.exists() else "").partition(LATER_IDS_MARKER)
+    return earlier.split(), later.replace(LATER_IDS_MARKER, "").split()

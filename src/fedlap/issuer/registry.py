@@ -30,7 +30,7 @@ _WINDOW_SECONDS = 3600 + _INTERVAL_SECONDS
 _SHARED_KEY_CHANGE_COUNT = 3
 _MAX_SHARED_ID_COUNT = 5
 _ROW_KEY_OFFSET = 2**63
-# upgraded_v2 has the rows that release 0.5.0 left in revoked_v1.
+# upgraded_v2 has the rows that release 0.5.0 left in revoked_v1 and revoked.txt.
 # A device's `day` is that of its latest renewal, or 0 once it is revoked.
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -38,6 +38,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS devices_v1 (hash INTEGER PRIMARY KEY, day INTEGER);
     CREATE TABLE IF NOT EXISTS revoked_v1 (hash INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS upgraded_v2 AS SELECT hash FROM revoked_v1;
+    CREATE UNIQUE INDEX IF NOT EXISTS upgraded_hashes_v2 ON upgraded_v2 (hash);
     CREATE TABLE IF NOT EXISTS keys_v2 (
         hash INTEGER PRIMARY KEY, key INTEGER, previous_key INTEGER, change_day INTEGER, change_count INTEGER
     );
@@ -183,14 +184,17 @@ class DeviceRegistry:
             "or revoke a cloned id"
         )
 
-    def revoke_hashes(self, client_hashes: Iterable[int]) -> None:
+    def revoke_hashes(self, client_hashes: Iterable[int], is_upgraded: bool = False) -> None:
+        """`is_upgraded` means that release 0.5.0 has revoked them."""
         hashes = set(client_hashes)
-        rows = ((client_hash - _ROW_KEY_OFFSET,) for client_hash in sorted(hashes))
+        rows = [(client_hash - _ROW_KEY_OFFSET,) for client_hash in sorted(hashes)]
         items = self._shared_times.items()
         self._shared_times = {key: seen_at for key, seen_at in items if hash_client_id(key) not in hashes}
         with self._open_transaction() as counters:
             statement = "INSERT INTO revoked_v1 VALUES (?) ON CONFLICT (hash) DO NOTHING"
             counters.revoked_count += self._connection.executemany(statement, rows).rowcount
+            if is_upgraded:
+                self._connection.executemany("INSERT OR IGNORE INTO upgraded_v2 VALUES (?)", rows)
 
     def list_revoked_hashes(self) -> tuple[Hashes, Hashes]:
         """Return all of them, and those that release 0.5.0 stored."""

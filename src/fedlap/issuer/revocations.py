@@ -102,12 +102,12 @@ class RevocationMerger:
     def _compare_lists(self, own_hashes: Hashes, upgraded_hashes: Hashes) -> tuple[int, list[Hashes]]:
         """Return the number of lost revocations, and the hashes that each list lacks.
 
-        Only the generation shows how many entries release 0.5.0 has deleted. A device that is known only by
-        name was revoked later, so it does not make up for one of those.
+        Only the generation shows how many entries release 0.5.0 has deleted. Only `upgraded_hashes` and the
+        lists' entries without a name make up for those, because any other device was revoked later.
         """
         lists = [_join_devices(chunks.values()) for chunks in self._chunks.values()]
         union = _join_devices(lists)
-        earlier = np.union1d(np.setdiff1d(own_hashes, union.named), np.union1d(union.others, upgraded_hashes))
+        earlier = np.union1d(union.others, upgraded_hashes)
         lost_count = max(union.generation - len(earlier) - self._accepted_loss_count, 0)
         # Sent as a hash, a later revocation would count as an earlier one.
         later = own_hashes[:0] if lost_count else own_hashes

@@ -53,7 +53,9 @@ async def run_issuer(directory: Path) -> None:
         ) as registry,
         ThreadPoolExecutor(1, "registry") as executor,
     ):
-        registry.revoke_hashes(map(hash_client_id, read_revoked_ids(directory)))
+        earlier_ids, later_ids = read_revoked_ids(directory)
+        registry.revoke_hashes(map(hash_client_id, earlier_ids), is_upgraded=True)
+        registry.revoke_hashes(map(hash_client_id, later_ids))
         issuer, address = (
             Issuer(settings, credentials, registry, executor),
             (settings.listen_host, settings.port),

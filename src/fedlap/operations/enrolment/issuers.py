@@ -128,8 +128,7 @@ def trust_attester(
     remedy = f"To do that anyway, first run `fedlap issuer distrust {name}`"
     if previous and attester["type"] != previous["type"]:
         raise ConflictError(f"{pem_path} would change the type of {name}, and its devices' ids. {remedy}")
-    is_renaming = previous and attester["id_field"] != previous["id_field"]
-    if is_renaming and config.read_revoked_ids(find_issuer_directory(directory)):
+    if previous and attester["id_field"] != previous["id_field"]:
         raise ConflictError(
             f"the id_field of {name} is {previous['id_field']}. With {id_field}, its devices get new ids, "
             f"without their revocations and privacy costs. {remedy}"
@@ -242,8 +241,9 @@ async def _send_revoked_ids(directory: Path, client_ids: Sequence[str]) -> api.I
 @provisioning.serialise_changes
 def _record_revoked_ids(directory: Path, client_ids: Sequence[str]) -> None:
     path = find_issuer_directory(directory)
-    lines = (f"{client_id}\n" for client_id in dict.fromkeys((*config.read_revoked_ids(path), *client_ids)))
-    write_output_files({path / config.REVOKED_FILE_NAME: "".join(lines).encode()})
+    earlier_ids, later_ids = config.read_revoked_ids(path)
+    lines = dict.fromkeys((*earlier_ids, config.LATER_IDS_MARKER, *later_ids, *client_ids))
+    write_output_files({path / config.REVOKED_FILE_NAME: "".join(f"{line}\n" for line in lines).encode()})
 
 
 def _load_credentials(directory: Path) -> config.IssuerCredentials:
