@@ -1,5 +1,6 @@
 """The hourly cap, and the count of a fleet that has both profiles and an issuer."""
 
+import asyncio
 import contextlib
 import random
 import shutil
@@ -12,9 +13,12 @@ from fedlap.issuer.attestation import AttestedDevice
 from fedlap.issuer.config import IssuerSettings
 from fedlap.issuer.registry import DeviceRegistry
 from fedlap.operations import open_operator_client
-from fedlap.operations.cluster.provisioning import ProfileIssuer, create_access_profile
+from fedlap.operations.cluster.provisioning import ProfileIssuer, create_access_profile, send_enrolled_count
 from fedlap.operations.enrolment import issuers
+from fedlap.operations.enrolment.enrolment_registry import count_enrolments
 from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.ledger_messages import hash_client_id
+from fedlap.security.generations import create_hash_entry
 from tests.issuer.fleet import Fleet
 from tests.revocations.test_list import SERVERS, run_nodes
 from tests.support.cluster import provision_cluster, wait_until
@@ -97,3 +101,21 @@ async def test_profile_that_is_issued_after_the_deployment_counts_once(fleet):
             return (count := (await operator.get_policy()).enrolled_count) > 1 and count
 
         assert await wait_until(get_new_count) == 2
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        "device:a",
+        pytest.param(
+            create_hash_entry(hash_client_id("a")),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the registry needs the id"),
+        ),
+    ],
+)
+async def test_revoked_profile_leaves_the_count(fleet, entry):
+    for name in "ab":
+        create_access_profile(fleet.directory, "device", name)
+    await fleet.add_revocations(entry)
+    await asyncio.to_thread(send_enrolled_count, fleet.directory / "key-holders")
+    assert count_enrolments(fleet.directory / "key-holders") == 1

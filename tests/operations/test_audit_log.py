@@ -4,13 +4,18 @@ import logging
 
 import pytest
 
+from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.state import store
 from fedlap.operations import open_operator_client
 from fedlap.operations.job_control.jobs import export_job
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission
+from fedlap.storage.blobs import BlobStore
 from tests.operations import test_accountability
 from tests.operations.test_accountability import open_users, submit_job
 from tests.revocations.test_list import SERVERS, run_nodes
-from tests.support.cluster import provision_cluster
+from tests.support.cluster import provision_cluster, wait_until
+from tests.support.trainer import create_tiny_model
 
 node_directory = test_accountability.node_directory
 
@@ -79,3 +84,31 @@ async def test_audit_log_has_a_revocation_at_the_operator_s_own_key_holders(tmp_
     ):
         await key_holder_operator.add_revocation("subject:phone")
         assert "subject:phone" in str(await operator.read_audit_log())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="end-job records no actor")
+async def test_key_holders_log_who_deleted_a_job_s_key(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "fedlap")
+    provision_cluster(tmp_path)
+    async with (
+        run_nodes(tmp_path, *SERVERS),
+        open_operator_client(tmp_path / "operator.toml") as operator,
+        open_operator_client(tmp_path / "key-holders/operator.toml") as key_holder_operator,
+    ):
+        blobs = BlobStore(tmp_path / "model")
+        spec = JobSpec(rounds=2, clients_per_round=3)
+        await operator.submit_job(JobSubmission("job", spec, create_tiny_model(blobs)), blobs.get_path)
+        (key,) = await wait_until(key_holder_operator.list_job_keys)
+        await key_holder_operator.delete_job_key(key.name)
+    assert [item for item in list_audit_records(caplog) if item.name != store.logger.name]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with full disks it is only a log line")
+async def test_signature_from_full_disks_reaches_the_audit_log(tmp_path, node_directory, monkeypatch):
+    async with open_users(node_directory) as (root, _, _, eve):
+        await submit_job(root, tmp_path, "job")
+        with monkeypatch.context() as patch:
+            patch.setattr(DiskSpace, "_measure_free_bytes", lambda space: 0)
+            await eve.get_signature("job", 0)
+        await root.control_job("job", "cancel")
+        assert "sign" in [entry.action for entry in await root.read_audit_log()]

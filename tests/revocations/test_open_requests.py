@@ -5,20 +5,24 @@ import contextlib
 import time
 
 import pytest
+from aiohttp import web
 
+from fedlap.aggregator.download.service import DownloadService
 from fedlap.coordinator.api import operator_api
+from fedlap.coordinator.api.disk_space import SPACE_PATH, DiskSpace
 from fedlap.coordinator.state.store import StateStore
 from fedlap.operations import open_operator_client
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.cdn import CdnCommand
+from fedlap.protocol.device_messages import BLOB_PATH
 from fedlap.protocol.errors import FedlapError, UnauthenticatedError, UnavailableError
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.revocations import owner
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.security.signed_urls import create_cdn_access
-from tests.revocations.test_list import run_nodes
+from tests.revocations.test_list import request_status, run_nodes
 from tests.support.cluster import create_http_client, provision_cluster, wait_until
 
 
@@ -128,3 +132,52 @@ async def test_deposed_leader_answers_no_planning_request(tmp_path, monkeypatch)
                 await http.request_json(
                     method, url + path, {"eligibility": {}} if method == "POST" else None, timeout_seconds=60
                 )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing cancels these requests")
+@pytest.mark.parametrize(
+    ("role", "node_id", "handler", "method", "path"),
+    [
+        ("coordinator", "coordinator-1", (DiskSpace, "_handle_request"), "POST", SPACE_PATH),
+        (
+            "device",
+            "aggregator-1",
+            (DownloadService, "_handle_blob"),
+            "GET",
+            BLOB_PATH.format(digest="0" * 64),
+        ),
+    ],
+    ids=["request of a node", "transfer at a cut-off aggregator"],
+)
+async def test_no_open_request_outlasts_its_revocation(
+    tmp_path, monkeypatch, role, node_id, handler, method, path
+):
+    has_started, may_reply = asyncio.Event(), asyncio.Event()
+
+    async def reply_later(service, request):
+        has_started.set()
+        await may_reply.wait()
+        return web.json_response({})
+
+    async def refuse_update(receiver, update):
+        raise UnavailableError("cut off")
+
+    async def is_serving():
+        return await request_status(tmp_path, "aggregator-1", "viewer") == 200
+
+    monkeypatch.setattr(*handler, reply_later)
+    monkeypatch.setattr(owner, "_LEASE_STALL_TIMEOUTS", 0)
+    async with (
+        open_operators(tmp_path, "aggregator-1") as (operator, _),
+        create_http_client(tmp_path, role, "stolen") as http,
+    ):
+        await wait_until(is_serving)
+        url = load_node_config(get_node_directory(tmp_path, node_id)).url + path
+        request = asyncio.create_task(http.request_json(method, url, timeout_seconds=120))
+        await wait_until(has_started.is_set)
+        if role == "device":
+            monkeypatch.setattr(RevocationReceiver, "apply_update", refuse_update)
+        await operator.add_revocation("subject:stolen")
+        may_reply.set()
+        (outcome,) = await asyncio.gather(request, return_exceptions=True)
+    assert isinstance(outcome, FedlapError)
