@@ -68,7 +68,6 @@ def release_new_ports() -> Iterator[None]:
     yield
     while len(_reservations) > reservation_count:
         _reservations.pop().close()
-        _reservations.pop().close()
 
 
 def provision_cluster(
