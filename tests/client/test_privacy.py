@@ -284,6 +284,19 @@ def test_job_without_periods_counts_against_the_periods_that_the_client_s_clock_
         assert PrivacyAccount(chain, enrolment, driver.record.ledger).can_afford(1) == can_afford
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job may have read chats up to that day")
+def test_clock_that_was_years_ahead_for_a_moment_leaves_later_periods_their_budgets() -> None:
+    policy = {"budget_period": "month", "budget_start": date(2027, 1, 1)}
+    account = PrivacyAccount(first_chain := create_private_chain(), DEFAULT_ENROLMENT, PrivacyLedger())
+    for year in (2040, 2027):
+        account.record_time(datetime(year, 3, 15, tzinfo=UTC).timestamp())
+    for number in filter(account.can_afford, range(1, first_chain.descriptor.spec.rounds + 1)):
+        account.charge_round(number)
+    enrolment = msgspec.structs.replace(DEFAULT_ENROLMENT, **policy)
+    chain = create_private_chain("next", policy=PrivacyPolicy(min_sum_size=2, **policy), periods=("2027-04",))
+    assert PrivacyAccount(chain, enrolment, account.ledger).can_afford(1)
+
+
 def test_job_with_periods_keeps_the_total_limit_of_its_submission() -> None:
     chain = create_private_chain(
         policy=PrivacyPolicy(min_sum_size=2, budget_period="month"), periods=("undated",)

@@ -157,6 +157,25 @@ async def test_invalid_reference_causes_a_resync_with_or_without_a_held_out_loss
             await client.train_round(reference_blocks={0: client.store.add_blob([bytes(10_002)])})
 
 
+@pytest.mark.xfail(strict=True, reason="only the trainer's thread finds the wrong size")
+@pytest.mark.parametrize("size_bytes", [9_998, 10_002])
+@pytest.mark.parametrize("is_reference", [False, True])
+@use_virtual_clock
+async def test_blob_of_another_size_causes_a_resync_although_the_trainer_hangs(
+    tmp_path, is_reference, size_bytes
+):
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        add_fault(trainer, "train_step", 1000.0)
+        await client.train_round()
+        digest = client.store.add_blob([bytes(size_bytes)])
+
+        with pytest.raises(IntegrityError):
+            if is_reference:
+                await client.train_round(reference_blocks={0: digest})
+            else:
+                await client.learner.write_block(0, digest)
+
+
 @contextlib.asynccontextmanager
 async def load_client_with_invalid_revision(directory, trainer):
     """Yield a client whose writes end before their scheduled time, and a blob that is no block."""

@@ -5,6 +5,8 @@ import subprocess
 import sys
 import threading
 
+import pytest
+
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -24,6 +26,25 @@ trainer = TinyTrainer()
 trainer.train_step = threading.Event().wait
 run_client(load_access_profile(Path(sys.argv[1])), Path(sys.argv[2]), trainer, stop_after_job=True)
 """
+
+# Each product releases the interpreter lock inside C++ frames.
+BUSY_TRAINER_PROGRAM = """
+import threading, torch
+from fedlap.client.compute.worker_thread import WorkerThread
+def multiply_matrices():
+    while True:
+        matrix @ matrix
+        step_event.set()
+matrix, step_event, thread = torch.ones(256, 256), threading.Event(), WorkerThread("trainer")
+thread.submit(multiply_matrices)
+step_event.wait()
+assert not thread.stop_thread()
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="the interpreter ends the thread inside C++ frames")
+def test_process_exits_normally_during_an_abandoned_pytorch_call() -> None:
+    subprocess.run([sys.executable, "-c", BUSY_TRAINER_PROGRAM], check=True, timeout=120)
 
 
 async def test_event_loop_runs_while_a_cancelled_client_waits_for_its_step(job: TinyJob) -> None:
