@@ -39,6 +39,13 @@ def add_fault(trainer, method_name, fault):
     setattr(trainer, method_name, call_method)
 
 
+def add_corrupt_blob(store):
+    """Return the digest of a blob that has a block's size, so that only its checksum is wrong."""
+    digest = store.add_blob([bytes(10_000)])
+    store.blobs.get_path(digest).write_bytes(b"\x01" * 10_000)
+    return digest
+
+
 @pytest.mark.parametrize("trainer_type", TRAINER_TYPES)
 @pytest.mark.parametrize("method_name", ["evaluate_held_out", "start_round", "train_step", "finish_round"])
 @pytest.mark.parametrize(
@@ -149,15 +156,14 @@ async def test_correction_is_not_overwritten_by_a_round_that_starts_in_its_grace
 @pytest.mark.parametrize("fault", [0.0, None, CallCancelledError])
 @use_virtual_clock
 async def test_invalid_reference_causes_a_resync_with_or_without_a_held_out_loss(tmp_path, fault):
-    """The operator can name any stored blob as a reference, and its tokenizer decides which chats encode."""
+    """The operator's tokenizer decides which chats encode."""
     async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
         add_fault(trainer, "evaluate_held_out", fault)
 
         with pytest.raises(IntegrityError):
-            await client.train_round(reference_blocks={0: client.store.add_blob([bytes(10_002)])})
+            await client.train_round(reference_blocks={0: add_corrupt_blob(client.store)})
 
 
-@pytest.mark.xfail(strict=True, reason="only the trainer's thread finds the wrong size")
 @pytest.mark.parametrize("size_bytes", [9_998, 10_002])
 @pytest.mark.parametrize("is_reference", [False, True])
 @use_virtual_clock
@@ -178,11 +184,11 @@ async def test_blob_of_another_size_causes_a_resync_although_the_trainer_hangs(
 
 @contextlib.asynccontextmanager
 async def load_client_with_invalid_revision(directory, trainer):
-    """Yield a client whose writes end before their scheduled time, and a blob that is no block."""
+    """Yield a client whose writes end before their scheduled time, and a blob whose bytes have changed."""
     add_fault(trainer, "write_block", 0.1)
     async with load_client(directory, trainer) as client:
         del trainer.write_block
-        yield client, client.store.add_blob([bytes(10_002)])
+        yield client, add_corrupt_blob(client.store)
 
 
 @pytest.mark.parametrize("overrun_seconds", [-0.5, 0.3])

@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import os
 import threading
 from collections.abc import Iterable, Iterator, Mapping, Set
 from pathlib import Path
@@ -17,7 +18,7 @@ from fedlap.model.gguf.values import open_block
 from fedlap.model.value_sources import FileValues, MergedValues, ValueSource
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import IntegrityError, NotFoundError
-from fedlap.protocol.layout import BlockLayout, ModelBase, ModelLayout
+from fedlap.protocol.layout import BYTES_PER_PARAMETER, BlockLayout, ModelBase, ModelLayout
 from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.storage.blobs import BlobStore, verify_file
 from fedlap.storage.durable import SECRET_FILE_MODE, sync_directory, sync_files
@@ -77,14 +78,17 @@ class ModelFiles:
                 self._replace_entry(digest, None)
 
     def open_revision(self, digest: str, parameter_count: int) -> Revision:
+        """A manifest can name any blob, so a wrong size raises IntegrityError before a trainer reads it."""
         with self._lock:
             if digest not in self._entries:
-                return Revision(digest, parameter_count, self._open_base(digest))
+                return Revision(digest, parameter_count, self._open_base(digest, parameter_count))
             path, header = self._entries[digest]
             if header.parameter_count != parameter_count:
                 raise IntegrityError(f"blob {digest} does not hold {parameter_count} parameters")
             source = MergedValues(
-                self._open_base(header.base_digest), header.trained, open_values(path, header)
+                self._open_base(header.base_digest, parameter_count),
+                header.trained,
+                open_values(path, header),
             )
             return Revision(digest, parameter_count, source)
 
@@ -175,10 +179,14 @@ class ModelFiles:
             header.digest for _, header in self._entries.values() if header.base_digest in bases
         }
 
-    def _open_base(self, digest: str) -> ValueSource:
+    def _open_base(self, digest: str, parameter_count: int) -> ValueSource:
         if (file_block := self._file_blocks.get(digest)) is None or self.blobs.has_blob(digest):
-            return FileValues(self.blobs.get_path(digest))
-        return open_block(self.blobs.get_path(file_block[0]), *file_block[1:])
+            values = FileValues(self.blobs.get_path(digest))
+            if os.fstat(values.fileno()).st_size == parameter_count * BYTES_PER_PARAMETER:
+                return values
+        elif file_block[2].parameter_count == parameter_count:
+            return open_block(self.blobs.get_path(file_block[0]), *file_block[1:])
+        raise IntegrityError(f"blob {digest} does not hold {parameter_count} parameters")
 
     def _verify_revision(self, digest: str, parameter_count: int) -> bool:
         try:
