@@ -5,8 +5,6 @@ import subprocess
 import sys
 import threading
 
-import pytest
-
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -42,7 +40,6 @@ assert not thread.stop_thread()
 """
 
 
-@pytest.mark.xfail(strict=True, reason="the interpreter ends the thread inside C++ frames")
 def test_process_exits_normally_during_an_abandoned_pytorch_call() -> None:
     subprocess.run([sys.executable, "-c", BUSY_TRAINER_PROGRAM], check=True, timeout=120)
 

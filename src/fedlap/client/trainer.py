@@ -95,7 +95,8 @@ class Trainer(Protocol):
       return, the next job uses a new thread. No round has a result until that call has returned.
 
     After such a call the library calls load_model again. After an exception it writes the blocks that have
-    changed again, and calls load_model if that fails too.
+    changed again, and calls load_model if that fails too. At the interpreter's exit it raises SystemExit in a
+    call that still runs, and waits up to 30 s for it.
     """
 
     def load_model(
