@@ -33,14 +33,27 @@ export function computeMaxCost(epsilon, maxDelta = DELTA) {
 
 const sumCosts = (jobs) => sumValues(jobs.map((job) => job.cost));
 
-/** The budget of one job with a guarantee. The file at `ledgerPath` covers all jobs; a damaged one throws. */
+/** The charges of all jobs, by descriptor digest. A file has one instance, and a damaged file throws. */
+export class Ledger {
+  #path;
+
+  constructor(path) {
+    this.#path = path;
+    this.jobs = readRecord(path).jobs ?? {};
+  }
+
+  saveCharges() {
+    writeRecord(this.#path, { jobs: this.jobs });
+  }
+}
+
+/** The budget of one job with a guarantee. Other jobs may charge its `ledger` at any time. */
 export class Budget {
-  #ledgerPath;
-  #jobs;
+  #ledger;
+  #clusterId;
   #charges;
   #descriptor;
-  #remainingCost;
-  #accountJobs;
+  #maxAccountCost;
   #maxTotalCost;
   #statisticsCost;
   #valueCost;
@@ -48,22 +61,28 @@ export class Budget {
   isRefused = false;
 
   /** An account is a job id, so it belongs to one cluster. A cost without a cluster_id counts in all of them. */
-  constructor(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon, clusterId) {
+  constructor(ledger, { descriptor, descriptorDigest }, totalEpsilon, clusterId) {
     const { epsilon, delta, account = "", statistics_share: share = 0.5 } = descriptor.masking.guarantee;
     const fullCost = descriptor.masking.noise_multiplier ** -2;
     [this.#statisticsCost, this.#valueCost] = [share * fullCost, (1 - share) * fullCost];
-    [this.#ledgerPath, this.#jobs, this.#descriptor] = [ledgerPath, readRecord(ledgerPath).jobs ?? {}, descriptor];
-    this.#charges = this.#jobs[descriptorDigest] ??= { account, cost: 0 };
+    [this.#ledger, this.#clusterId, this.#descriptor] = [ledger, clusterId, descriptor];
+    this.#charges = ledger.jobs[descriptorDigest] ??= { account, cost: 0 };
     this.#charges.round_costs ??= {};
-    this.#charges.cluster_id = clusterId;
-    const allJobs = Object.values(this.#jobs);
-    const jobs = allJobs.filter((job) => !job.cluster_id || !clusterId || job.cluster_id === clusterId);
-    this.#accountJobs = jobs.filter((job) => job.account === account);
-    this.#maxTotalCost = computeMaxCost(totalEpsilon);
-    this.#remainingCost = Math.min(
-      computeMaxCost(epsilon, delta) - sumCosts(this.#accountJobs),
-      this.#maxTotalCost - sumCosts(allJobs),
-    );
+    [this.#maxAccountCost, this.#maxTotalCost] = [computeMaxCost(epsilon, delta), computeMaxCost(totalEpsilon)];
+  }
+
+  get #accountCost() {
+    const isInCluster = (job) => !job.cluster_id || !this.#clusterId || job.cluster_id === this.#clusterId;
+    const isInAccount = (job) => job === this.#charges || (job.account === this.#charges.account && isInCluster(job));
+    return sumCosts(Object.values(this.#ledger.jobs).filter(isInAccount));
+  }
+
+  get #totalCost() {
+    return sumCosts(Object.values(this.#ledger.jobs));
+  }
+
+  get #remainingCost() {
+    return Math.min(this.#maxAccountCost - this.#accountCost, this.#maxTotalCost - this.#totalCost);
   }
 
   get isExhausted() {
@@ -103,9 +122,9 @@ export class Budget {
     const normFactor = Math.floor(computeNormFactor(this.#statisticsCost + share * valueBudget));
     const norm = normFactor / FULL_NORM_FACTOR;
     roundCosts[round] = this.#statisticsCost + this.#valueCost * norm * (norm + 2 * overlap);
-    this.#remainingCost -= roundCosts[round];
     this.#charges.cost += roundCosts[round];
-    writeRecord(this.#ledgerPath, { jobs: this.#jobs });
+    this.#charges.cluster_id = this.#clusterId;
+    this.#ledger.saveCharges();
     return normFactor;
   }
 
@@ -116,8 +135,8 @@ export class Budget {
       remaining_cost: Math.max(this.#remainingCost, 0),
       remaining_rounds: this.#countRemainingRounds(),
       paid_rounds: Object.keys(this.#charges.round_costs).map(Number).slice(-REPORTED_ROUND_COUNT), // Integer keys ascend.
-      spent_cost: sumCosts(this.#accountJobs),
-      spent_total_cost: this.#maxTotalCost < Infinity ? sumCosts(Object.values(this.#jobs)) : undefined,
+      spent_cost: this.#accountCost,
+      spent_total_cost: this.#maxTotalCost < Infinity ? this.#totalCost : undefined,
     };
   }
 

@@ -4,7 +4,7 @@ import { randomInt } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Budget } from "./budget.mjs";
+import { Budget, Ledger } from "./budget.mjs";
 import { computeDigest, ManifestChain } from "./chain.mjs";
 import { CredentialStatus } from "./credential.mjs";
 import { decodeBlock } from "./floats.mjs";
@@ -37,6 +37,8 @@ export class Client extends EventEmitter {
   #coordinatorUrls;
   #privacy;
   #ledgerPath;
+  /** Read when the first job with a budget opens. */
+  #ledger;
   #transport;
   #trainer;
   #abortController = new AbortController();
@@ -89,7 +91,8 @@ export class Client extends EventEmitter {
     job.violation = findPolicyViolation(job.chain.descriptor, this.#privacy);
     const hasBudget = !job.violation && job.chain.descriptor.masking?.guarantee;
     const [totalEpsilon, clusterId] = [hasBudget && getTotalEpsilon(this.#privacy), this.#position?.cluster_id];
-    job.budget = hasBudget ? new Budget(this.#ledgerPath, job.chain, totalEpsilon, clusterId) : null;
+    if (hasBudget) this.#ledger ??= new Ledger(this.#ledgerPath);
+    job.budget = hasBudget ? new Budget(this.#ledger, job.chain, totalEpsilon, clusterId) : null;
     job.isDeclined = Boolean(job.violation);
     if (job.violation) job.uploads.clear();
   }
@@ -255,7 +258,7 @@ export class Client extends EventEmitter {
     const job = this.#jobs.get(digest) ?? (await this.#createJob(reply.job.job_id, digest));
     this.#jobs.delete(digest);
     this.#jobs.set(digest, Object.assign(job, { isOpen: true, isCompleted: false }));
-    this.#applyPolicy(job); // Another job may have changed the ledger.
+    this.#applyPolicy(job);
     return job;
   }
 

@@ -8,7 +8,7 @@ import net from "node:net";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Budget } from "../../examples/javascript/budget.mjs";
+import { Budget, computeMaxCost, Ledger } from "../../examples/javascript/budget.mjs";
 import { computeDigest } from "../../examples/javascript/chain.mjs";
 import { Client } from "../../examples/javascript/client.mjs";
 import { Model } from "../../examples/javascript/model.mjs";
@@ -155,12 +155,25 @@ test("a ledger of format 1 opens, and a changed digit in its successor is detect
   const path = `${mkdtempSync("client-")}/ledger.json`;
   const jobs = { digest: { account: "job", cost: 1, rounds: [1] } };
   writeFileSync(path, JSON.stringify({ format_version: 1, jobs }));
-  new Budget(path, chain, Infinity).chargeRound(2);
-  const report = new Budget(path, chain, Infinity).createReport();
+  new Budget(new Ledger(path), chain, Infinity).chargeRound(2);
+  const report = new Budget(new Ledger(path), chain, Infinity).createReport();
   assert.deepEqual([report.remaining_rounds, report.paid_rounds], [4, [2]]);
 
   writeFileSync(path, readFileSync(path, "utf8").replace('"cost":1.25', '"cost":0.25'));
-  assert.throws(() => new Budget(path, chain, Infinity), /damaged/);
+  assert.throws(() => new Budget(new Ledger(path), chain, Infinity), /damaged/);
+});
+
+test("budgets that are open together keep and count each other's charges", OPTIONS, () => {
+  const masking = { guarantee: { epsilon: 8, account: "job", budget_per_round: 0.25 }, noise_multiplier: 2 };
+  const descriptor = { masking, spec: { rounds: 5 }, layout: { blocks: [{}, {}] } };
+  const path = `${mkdtempSync("client-")}/ledger.json`;
+  const ledger = new Ledger(path);
+  const [first, second] = ["a", "b"].map((descriptorDigest) => new Budget(ledger, { descriptor, descriptorDigest }, 8));
+  first.chargeRound(1);
+  second.chargeRound(2);
+  const { a, b } = readRecord(path).jobs;
+  assert.deepEqual([Object.keys(a.round_costs), Object.keys(b.round_costs)], [["1"], ["2"]]);
+  assert.equal(first.createReport().remaining_cost, computeMaxCost(8) - (a.cost + b.cost));
 });
 
 test("a policy line that the profile's parser cannot read is refused", OPTIONS, () => {

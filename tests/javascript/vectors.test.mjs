@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import test from "node:test";
 
-import { Budget, computeMaxCost } from "../../examples/javascript/budget.mjs";
+import { Budget, computeMaxCost, Ledger } from "../../examples/javascript/budget.mjs";
 import { computeWorstRms } from "../../examples/javascript/candidates.mjs";
 import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
@@ -160,7 +160,7 @@ test("costs", (context) => {
   for (const { epsilon, cost } of privacyVectors.max_costs) assert.ok(Math.abs(computeMaxCost(epsilon) / cost - 1) < 1e-9);
   for (const vector of privacyVectors.charges) {
     const chain = { descriptor: privacyVectors.descriptor, descriptorDigest: "digest" };
-    const budget = new Budget(join(directory, vector.rounds.join("-")), chain, Infinity);
+    const budget = new Budget(new Ledger(join(directory, vector.rounds.join("-"))), chain, Infinity);
     assert.deepEqual(vector.rounds.map((round) => budget.chargeRound(round)), vector.norm_factors);
     assert.ok(Math.abs(budget.createReport().remaining_cost - vector.remaining_cost) < 1e-8);
     const rounds = chain.descriptor.schedule.map((_, index) => index + 1);
@@ -175,7 +175,7 @@ test("the ledger limits an account and all jobs, across restarts", (context) => 
   function spendBudget(descriptorDigest, account, totalEpsilon) {
     const descriptor = structuredClone(privacyVectors.descriptor);
     descriptor.masking.guarantee.account = account;
-    const openBudget = () => new Budget(ledgerPath, { descriptor, descriptorDigest }, totalEpsilon);
+    const openBudget = () => new Budget(new Ledger(ledgerPath), { descriptor, descriptorDigest }, totalEpsilon);
     let count = 0;
     while (openBudget().canAfford(count + 1)) openBudget().chargeRound(++count);
     const report = openBudget().createReport();
