@@ -77,8 +77,6 @@ class Driver:
         self.updates = {}
         self.inactive_jobs = {}
         self.example_count = 10
-        self.late_status = "counted"
-        """The answer to the uploads of a round that `announce` commits. With None the test ends them."""
         self.history = []
         """All actions."""
 
@@ -156,10 +154,12 @@ class Driver:
             **{"aggregators": AGGREGATORS} | fields,
         )
         self.end(ops.SendCheckIn, reply)
-        for request in self.list_running(ops.SendUpdate) if self.late_status else ():
-            if request.update.job_id == job.job_id and request.update.round <= version:
-                self.running.remove(request)
-                self.feed(ops.Ended(request, UploadReply(self.late_status, request.aggregator.incarnation)))
+
+    def count_update(self, round_number: int) -> None:
+        """Answer "counted" to the only running request for the update of `round_number`."""
+        (request,) = (item for item in self.list_running(ops.SendUpdate) if item.update.round == round_number)
+        self.running.remove(request)
+        self.feed(ops.Ended(request, UploadReply("counted", request.aggregator.incarnation)))
 
     def uninvite(self, retry_after_seconds: float = 30.0) -> None:
         self.end(ops.SendCheckIn, CheckInReply(False, retry_after_seconds=retry_after_seconds))

@@ -56,6 +56,7 @@ def test_update_with_a_refused_envelope_is_sent_again_until_its_round_is_committ
         assert driver.get_running(ops.SendUpdate).ranges == ((0, 10**7),)
     assert len(driver.list_started(ops.EncodeUpdate)) == 1
     driver.announce(4, {5: None})
+    driver.count_update(4)
     assert not driver.updates
 
 

@@ -19,6 +19,7 @@ def start_measured_client() -> Driver:
     driver.feed(ops.TransferMeasured(True, 212_500, 5.0))
     driver.train_round()
     driver.announce(4)
+    driver.count_update(4)
     return driver
 
 
@@ -46,6 +47,7 @@ def test_provisional_block_serves_only_the_next_round() -> None:
     ]
     driver.train_round()
     driver.announce(7, {8: None})
+    driver.count_update(5)
     assert driver.list_actions(events.TrainingStarted)[-1].block_checksums == driver.chain.manifests[6].blocks
 
 
@@ -120,10 +122,12 @@ def test_resync_after_a_stale_update_survives_a_full_disk_and_a_kill() -> None:
     driver.end(ops.SaveRecord, error=OSError(errno.ENOSPC, "full"))
     driver.manual_types, driver.history = manual_types, []
     driver.start().announce(7, {8: None})
+    driver.end(ops.SendUpdate, UploadReply("stale", "i0"))  # The query for the outcome.
     block = driver.chain.descriptor.get_block(5)
     assert ("full", block) in list_downloads(driver)
-    resync, start = driver.list_actions(events.ResyncFinished | events.TrainingStarted)
-    assert (resync.blocks, start.round) == ((block,), 8)
+    # The record causes one resync, and the answer for the update that was not yet deleted causes another.
+    *resyncs, start = driver.list_actions(events.ResyncFinished | events.TrainingStarted)
+    assert ([item.blocks for item in resyncs], start.round) == ([(block,), (block,)], 8)
 
 
 def test_blobs_that_a_load_is_reading_outlive_later_versions() -> None:

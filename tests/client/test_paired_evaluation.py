@@ -46,6 +46,8 @@ def test_member_keeps_each_reference_and_drops_the_older_ones():
     driver = start_newcomer(0)
     for version in range(1, 60):
         driver.announce(version, {version + 2: None})
+        if version in driver.updates:
+            driver.count_update(version)
         if evaluation := get_measured_evaluation(CHAIN.descriptor, version + 2):
             assert list_reference_digests(driver) == CHAIN.manifests[evaluation.reference_version].blocks
         driver.train_round()

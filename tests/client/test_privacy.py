@@ -47,6 +47,8 @@ def offer_every_round(driver: Driver) -> list[int]:
     rounds = []
     for version in range(40):
         driver.start().announce(version, {version + 1: None}, position=(next(_TERMS), 0))
+        if version in rounds:
+            driver.count_update(version)
         if driver.list_running(ops.TrainRound):
             rounds.append(driver.train_round())
             assert driver.list_running(ops.SendUpdate)
@@ -127,6 +129,7 @@ def test_new_credential_and_identity_key_keep_the_running_round_and_the_spent_bu
         driver
     )
     driver.announce(1, {3: None})
+    driver.count_update(1)
     assert driver.get_running(ops.TrainRound).metadata.credential == "new"
 
 
@@ -227,6 +230,8 @@ def test_client_stays_after_its_last_affordable_update_and_sends_it_again_if_its
     driver = Driver(create_private_chain(), enrolment=DEFAULT_ENROLMENT)
     for version in range(last_round):
         driver.start().announce(version, {version + 1: None, version + 2: None}, position=(version + 1, 0))
+        if version in driver.updates:
+            driver.count_update(version)
         if (
             driver.list_running(ops.TrainRound)
             and driver.get_running(ops.TrainRound).assignment.round == version + 1
@@ -239,6 +244,7 @@ def test_client_stays_after_its_last_affordable_update_and_sends_it_again_if_its
     driver.announce(last_round - 1, deadlines, position=(100, 0), aggregators=survivors)
     assert driver.get_running(ops.SendUpdate).aggregator in survivors
     driver.announce(last_round, {last_round + 1: None}, position=(100, 1))
+    driver.count_update(last_round)
     assert get_request(driver).refusal is not None
 
 
@@ -394,6 +400,8 @@ def test_jobs_of_two_clusters_with_one_id_have_separate_budgets() -> None:
         driver.chain, driver.history = create_private_chain(local_steps=local_steps), []
         for version in range(40):
             driver.start().announce(version, {version + 1: None}, position=(1, version, cluster_id))
+            if version in driver.updates:
+                driver.count_update(version)
             if driver.list_running(ops.TrainRound):
                 driver.train_round()
         round_counts.append(len(driver.list_started(ops.SaveUpdate)))

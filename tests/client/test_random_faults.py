@@ -20,7 +20,7 @@ STEP_COUNT = 70
 class FaultyDriver(DiskDriver):
     def __init__(self, directory, seed):
         super().__init__(CHAINS["job"], directory)
-        self.generator, self.late_status = random.Random(seed), None
+        self.generator = random.Random(seed)
         self.versions = dict.fromkeys(CHAINS, 0)
         self.counted_rounds, self.refused_blocks = set(), {job_id: {} for job_id in CHAINS}
         """The latter has by round the block of each uncounted update that may reach an aggregator late."""

@@ -36,6 +36,8 @@ def test_client_returns_to_its_job_and_exits_at_its_end(is_refused):
     assert not driver.list_actions(ops.Exit)
     invite_client(driver, driver.chain)
     driver.announce(3, is_finished=True, position=(9, 0))
+    if not is_refused:  # The client has lost its receipt with the change of job, and queries the outcome.
+        driver.count_update(1)
     assert driver.list_actions(ops.Exit) == [ops.Exit()]
 
 

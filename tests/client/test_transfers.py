@@ -129,19 +129,29 @@ async def wait_for_held_bytes(device: Device) -> bool:
     return await wait_until(has_bytes)
 
 
+def is_unconfirmed(event: events.UploadEnded) -> bool:
+    """Return whether the aggregator holds the whole update, and no leader has confirmed its round in time."""
+    reply, size_bytes = event.reply, event.update.payload.size_bytes
+    is_complete = reply is not None and (reply.status, reply.offset) == ("partial", size_bytes)
+    return is_complete and reply.retry_after_seconds > 0
+
+
 def list_uploads(device: Device, round_number: int) -> list[events.UploadStarted]:
-    """Return the requests until the update is complete. Queries for a receipt or the outcome may follow."""
+    """Return every request, except a query that an unconfirmed answer asks for, and one for the outcome."""
     uploads = []
+    is_committed = is_query_due = is_answer_missing = False
     for event in device.events:
         if isinstance(event, events.ManifestVerified) and event.manifest.version == round_number:
-            break
-        if isinstance(event, events.UploadStarted) and event.update.round == round_number:
-            uploads.append(event)
-        is_answer = (
-            isinstance(event, events.UploadEnded) and event.update.round == round_number and event.reply
-        )
-        if is_answer and event.reply.offset == event.update.payload.size_bytes:
-            break
+            is_committed = True
+        elif isinstance(event, events.UploadEnded) and event.update.round == round_number:
+            is_query_due = is_unconfirmed(event)
+            is_answer_missing |= event.reply is None or is_query_due
+        elif isinstance(event, events.UploadStarted) and event.update.round == round_number:
+            if event.offset is None and is_committed and is_answer_missing:
+                is_committed = False  # A second query for the outcome is listed.
+            elif event.offset is not None or not is_query_due:
+                uploads.append(event)
+            is_query_due = False
     return uploads
 
 
@@ -190,10 +200,10 @@ async def test_failure_case_03_lost_acknowledgement_is_recovered_without_payload
     device.http_type = AnswerLosingClient
     peer.should_hold = lambda update: True
     async with run_devices(device, peer):
-        answer = await device.wait_for_event(events.UploadEnded, lambda e: e.reply and not e.reply.message)
+        answer = await device.wait_for_event(events.UploadEnded, lambda e: e.reply and not is_unconfirmed(e))
         peer.release_update(1)
         await job.verify_completion(device, peer)
-    assert (answer.reply.status, answer.sent_bytes) == ("received", 0)
+    assert (answer.reply.status, answer.reply.message, answer.sent_bytes) == ("received", None, 0)
     assert [upload.offset for upload in list_uploads(device, 1)] == [0, None]
     assert (await job.get_contributions(1))[device.client_id].digest == answer.update.payload.digest
 

@@ -18,7 +18,6 @@ TIMEOUT = UnavailableError("the upload made no progress")
 def driver():
     """A client whose update of round 5 is in flight."""
     driver = Driver(CHAIN, installed_version=4).start()
-    driver.late_status = None
     driver.announce(4, {5: None})
     driver.train_round()
     driver.history = driver.list_actions(ops.LimitTraining)

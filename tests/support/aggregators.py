@@ -362,17 +362,12 @@ class ScriptedLeader:
             body = iterate_chunks(memoryview(payload)[offset:])
             headers["Content-Length"] = str(len(payload) - offset)
 
-        async def request_reply(method: str, body: object, headers: dict[str, str]) -> UploadReply:
+        async def request_reply() -> UploadReply:
             device = self.get_device(client_id)
             async with device.request(method, url, headers=headers, data=body) as response:
-                reply = decode_message(await response.read(), UploadReply)
-            if (
-                is_confirmed and reply.status == "partial" and reply.message
-            ):  # A busy machine may be too slow.
-                return await request_reply("GET", None, {TICKET_HEADER: headers[TICKET_HEADER]})
-            return reply
+                return decode_message(await response.read(), UploadReply)
 
-        request = asyncio.create_task(request_reply(method, body, headers))
+        request = asyncio.create_task(request_reply())
         try:
             while is_confirmed and not (await asyncio.wait([request], timeout=0.005))[0]:
                 await self._confirm_rounds(self.urls[aggregator_index])
