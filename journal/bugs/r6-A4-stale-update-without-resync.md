@@ -14,7 +14,7 @@ Counting every unanswered update as stale was rejected: the answer to a round's 
 during the encoding then caused a needless resync. The seeded test found that a job which the record has lost may also have an update of a round that is still open.
 
 **Tests.** `tests/client/test_unanswered_updates.py`, `test_random_faults.py`, `tests/javascript/jobs.test.mjs`, and `stale_update_whose_answer_never_arrives` in
-`tests/audit/test_planted_faults.py`. The script passes. Three changes to existing tests: the driver answers a committed round's running upload with `counted`, `list_uploads` of
-`test_transfers.py` omits the queries that follow a complete update, and `update_is_charged_durably_before_it_is_saved_or_sent` completes the second write.
+`tests/audit/test_planted_faults.py`. The script passes. Three changes to existing tests: those that commit a round during its upload answer that request themselves, `list_uploads` of
+`test_transfers.py` omits a query that an unconfirmed answer asks for and one for an unknown outcome, and `update_is_charged_durably_before_it_is_saved_or_sent` completes the second write.
 
-**Cost.** One more write of the record before each upload. One `GET` after an interruption or a lost request, and a block's trained values if that update has not counted.
+**Cost.** One more write of the record before each upload. One `GET` after an interruption or a lost request, and a block's trained values if that update has not counted. A kill between a `stale` answer and the update's deletion can cause two resyncs.
