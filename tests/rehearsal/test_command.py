@@ -30,7 +30,10 @@ def test_a_sweep_shows_that_noise_costs_learning(job_path):
     assert exact["initial_loss"] == noisy["initial_loss"] and len(exact["curve"]) == 7
     assert exact["final_loss"] + 0.2 < min(exact["initial_loss"], noisy["final_loss"])
     assert min(exact["drift"], noisy["drift"]) > 0.01 and "epsilon 1," in noisy["privacy"]
-    assert 0.8 < exact["hours"] / (6 * 32 / 3600) < 2 and exact["phone_hours"] > 3 * exact["hours"]
+    # A private step has 128 tokens, and one without noise an example of 57.
+    for item, step_tokens in ((exact, 57), (noisy, 128)):
+        assert 0.8 < item["hours"] / (6 * 4 * step_tokens / 16 / 3600) < 2
+        assert item["phone_hours"] > 3 * item["hours"]
     assert "Run 2 of 2: Loss" in result.stderr
     assert f"{noisy['final_loss']:.4f}" in job_path.with_name("rehearsal.html").read_text()
 

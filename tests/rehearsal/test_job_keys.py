@@ -11,8 +11,6 @@ from tests.rehearsal.test_command import job_path as job_path
 from tests.rehearsal.test_parts import SPEC, simulate_fleet
 from tests.support.checkpoints import create_messages, write_chats
 
-pytestmark = pytest.mark.xfail(strict=True, reason="a rehearsal ignores keys, and trains on a wrong model")
-
 
 def run_sweep(job_path, sweep=None, process_count=1, **overrides):
     overrides = {"trained_clients": 2, "evaluation_count": 1} | overrides

@@ -11,6 +11,7 @@ from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
+from fedlap.protocol.work import count_round_tokens
 from fedlap.rehearsal import cohort_mean
 from fedlap.rehearsal.harmful_clients import add_harmful_updates
 from fedlap.rehearsal.model_state import plan_rehearsal
@@ -68,7 +69,7 @@ def test_each_chat_belongs_to_one_client(tmp_path, has_ids):
 def simulate_fleet(**overrides):
     [run] = list_runs(SPEC, {"privacy_epsilon": 8} | overrides, {})
     job = plan_rehearsal(run.spec, MaskedJob(block_count=4).descriptor.layout, 10**8)
-    return job, simulate_participation(job, run)
+    return job, simulate_participation(job, run, count_round_tokens(job.spec))
 
 
 def test_participation_has_unequal_norms_and_the_stripes_that_slow_phones_omit():

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedlap.client.compute.schedule import add_margin
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import FULL_NORM_FACTOR
@@ -23,6 +24,8 @@ class CountedUpdate(NamedTuple):
     step_count: int
     width: int
     norm_factor: int
+    real_step_count: int | None = None
+    """With round_seconds, the trainer's steps that fit in the time of the `step_count` scheduled ones."""
 
 
 class Participation(NamedTuple):
@@ -34,9 +37,10 @@ class Participation(NamedTuple):
     phone_count: float
     upload_bytes: float
     download_bytes: float
-    """These four are totals of the real fleet."""
+    revision_bytes: float
+    """These five are totals of the real fleet. The last is the patches or raw blocks in download_bytes."""
     patch_bits: float
-    """Per trained value, as download_bytes assumes."""
+    """Per trained value, as revision_bytes assumes for patches."""
 
 
 def _scale_fleet(job: JobDescriptor, cohort_size: int, population: int) -> JobDescriptor:
@@ -52,23 +56,32 @@ def _scale_fleet(job: JobDescriptor, cohort_size: int, population: int) -> JobDe
     return replace(job, spec=spec, masking=masking, min_updates=scale_count(job.min_updates))
 
 
-def simulate_participation(job: JobDescriptor, run: RunSettings) -> Participation:
+def simulate_participation(job: JobDescriptor, run: RunSettings, round_tokens: float) -> Participation:
+    """`round_tokens` is the mean number of tokens in local_steps steps."""
     spec, blocks = job.spec, job.layout.blocks
+    train_seconds = work_seconds = round_tokens / run.rehearsal.tokens_per_second
+    if spec.round_seconds is not None:  # A Schedule extends a round that has no time for one step.
+        train_seconds = max(spec.round_seconds, add_margin(work_seconds / spec.local_steps))
     cohort_size = min(spec.clients_per_round, _MAX_MODELLED_COHORT_SIZE)
     scale = spec.clients_per_round / cohort_size
     max_population = max(_MAX_MODELLED_COHORT_COUNT, spec.rounds // 2) * cohort_size
     population = min(round((spec.fleet_size or 0) / scale), max_population)
     parameter_count = sum(block.parameter_count for block in blocks) // len(blocks)
-    transfer_ratio = 16 * parameter_count / (1e6 * run.rehearsal.link_mbit_s) / run.fleet.train_seconds
+    transfer_ratio = 16 * parameter_count / (1e6 * run.rehearsal.link_mbit_s) / train_seconds
     scenario = Scenario(
         rounds=spec.rounds,
         seed=spec.seed,
         model=ModelTable(block_count=len(blocks), block_parameters=parameter_count),
         fleet=replace(
-            run.fleet, population=population, clients_per_round=cohort_size, transfer_ratio=transfer_ratio
+            run.fleet,
+            train_seconds=train_seconds,
+            population=population,
+            clients_per_round=cohort_size,
+            transfer_ratio=transfer_ratio,
         ),
     )
-    assumptions = Assumptions(patch_bits=_PRIVATE_PATCH_BITS) if job.guarantee else Assumptions()
+    patch_bits = _PRIVATE_PATCH_BITS if job.guarantee else Assumptions().patch_bits
+    assumptions = Assumptions(patch_bits=patch_bits, work_ratio=work_seconds / train_seconds)
     service = Service(scenario, assumptions, _scale_fleet(job, cohort_size, population))
     phone_indexes = {client_id: index for index, client_id in enumerate(service.clients)}
     rounds, upload_sizes = list[list[CountedUpdate]](), list[int]()
@@ -85,8 +98,11 @@ def simulate_participation(job: JobDescriptor, run: RunSettings) -> Participatio
         for client_id, (step_count, size_bytes) in sorted(updates.items()):
             allowance = service.clients[client_id].allowance
             norm_factor = allowance.charge_round(number)[1] if allowance else FULL_NORM_FACTOR
+            real_count = figures.real_step_counts.get((number, client_id))
             rounds[-1].append(
-                CountedUpdate(phone_indexes[client_id], step_count, widths[size_bytes], norm_factor)
+                CountedUpdate(
+                    phone_indexes[client_id], step_count, widths[size_bytes], norm_factor, real_count
+                )
             )
         upload_sizes.append(sum(size_bytes for _, size_bytes in updates.values()))
     if len(rounds) < spec.rounds:
@@ -104,5 +120,6 @@ def simulate_participation(job: JobDescriptor, run: RunSettings) -> Participatio
         phone_count=scale * len(figures.steps_by_client),
         upload_bytes=scale * sum(upload_sizes),
         download_bytes=scale * figures.download_bytes,
-        patch_bits=assumptions.patch_bits,
+        revision_bytes=scale * figures.revision_bytes,
+        patch_bits=patch_bits,
     )

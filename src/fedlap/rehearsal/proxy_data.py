@@ -6,9 +6,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.periods import Periods
 from fedlap.training.chats.files import iterate_chats
 from fedlap.training.chats.formats import Chat
-from fedlap.training.chats.held_out import list_held_out_replies, select_held_out_chats
+from fedlap.training.chats.held_out import list_held_out_replies, select_held_out_chats, select_period_chats
 
 # Chats without a client_id go to clients whose numbers of chats are log-normal, with this median.
 _MEDIAN_CHAT_COUNT = 13
@@ -21,9 +22,12 @@ class ProxyData(NamedTuple):
     held_out_chats: list[Chat]
 
 
-def load_proxy_data(data_path: Path, eval_path: Path | None) -> ProxyData:
-    """Without `eval_path`, the held-out chats are a sample of those that no client trains."""
-    chats = [chat for chat in iterate_chats(data_path) if chat.reply_indexes]
+def load_proxy_data(data_path: Path, eval_path: Path | None, periods: Periods = ()) -> ProxyData:
+    """Without `eval_path`, the held-out chats are a sample of those that no client trains.
+
+    `periods` selects among the chats of `data_path`.
+    """
+    chats = [chat for chat in select_period_chats(iterate_chats(data_path), periods) if chat.reply_indexes]
     if all(map(list_held_out_replies, chats)):
         raise InvalidInputError(f"{data_path} has no assistant reply to train on")
     generator, groups = random.Random(0), defaultdict[str | int, list[bytes]](list)

@@ -1,8 +1,9 @@
 """Runs a rehearsal: the fleet's participation first, and then the rounds' training."""
 
+import math
 import random
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import BrokenExecutor
 from pathlib import Path
 from statistics import fmean
@@ -18,6 +19,7 @@ from fedlap.operations.job_control.jobs import ReportProgress, ignore_progress
 from fedlap.operations.os_errors import wrap_os_errors
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.work import count_round_tokens
 from fedlap.rehearsal.cohort_mean import compute_mean, compute_mean_norm_factor
 from fedlap.rehearsal.harmful_clients import add_harmful_updates
 from fedlap.rehearsal.model_state import BaseModel, ModelState, plan_rehearsal
@@ -30,6 +32,9 @@ from fedlap.runtime.cpus import count_usable_cpus
 from fedlap.storage.scratch import open_scratch_directory
 from fedlap.training.backend_choice import BackendOptions
 from fedlap.training.memorisation import MemorisationGuard
+
+# The mean length of an example comes from at most this many clients, and this many examples of each.
+_MEASURED_CLIENT_COUNT, _MEASURED_EXAMPLE_COUNT = 100, 20
 
 
 class _RoundRunner:
@@ -74,20 +79,34 @@ class _RoundRunner:
         self._unwritten_blocks.append(job.get_block(number))
 
     def compute_loss(self) -> float:
-        self._write_blocks()
-        loss_sum, target_count = np.sum(self._workers.call_workers(Worker.sum_losses), axis=0)
+        loss_sum, target_count = self._sum_evaluations(Worker.sum_losses)
         if not target_count:
             raise InvalidInputError("the model's chat template supports no reply of the held-out chats")
         return float(loss_sum / target_count)
 
     def compute_drift(self) -> float:
-        self._write_blocks()
-        return float(np.divide(*np.sum(self._workers.call_workers(Worker.sum_divergences), axis=0)))
+        return float(np.divide(*self._sum_evaluations(Worker.sum_divergences)))
+
+    def _sum_evaluations(self, evaluate: Callable[..., list[tuple[float, int]]]) -> tuple[float, int]:
+        """Evaluate the latest version. fsum makes the total independent of the workers' shares."""
+        blocks = {block: self._model.blocks[block] for block in self._unwritten_blocks}
+        pairs = [pair for result in self._workers.call_workers(evaluate, blocks) for pair in result]
+        return math.fsum(value for value, _ in pairs), sum(count for _, count in pairs)
 
     def _write_blocks(self) -> None:
         while self._unwritten_blocks:
             block = self._unwritten_blocks.pop()
             self._workers.call_workers(Worker.write_block, block, self._model.blocks[block])
+
+
+def _measure_round_tokens(job: JobDescriptor, workers: WorkerPool, data: ProxyData) -> float:
+    """Return the mean tokens of local_steps steps. Without a guarantee a step has whole examples."""
+    if job.guarantee:
+        return count_round_tokens(job.spec)
+    tasks = [(records, _MEASURED_EXAMPLE_COUNT) for records in data.client_records[:_MEASURED_CLIENT_COUNT]]
+    if not (means := [fmean(item) for item in workers.map_tasks(Worker.list_example_lengths, tasks) if item]):
+        raise InvalidInputError("the model's chat template supports no reply of the trained chats")
+    return job.spec.local_steps * job.spec.batch_size * fmean(means)
 
 
 def _rehearse_run(
@@ -104,7 +123,7 @@ def _rehearse_run(
     process_count, options = min(process_count, task_count), BackendOptions(settings.backend)
     with WorkerPool(process_count, model.job, base, data.held_out_chats, options) as workers:
         report_progress("Scheduling the modelled fleet", 0, round_count)
-        fleet = simulate_participation(job, run)
+        fleet = simulate_participation(job, run, _measure_round_tokens(job, workers, data))
         report_progress("Evaluating version 0", 0, round_count)
         runner = _RoundRunner(model, workers, data, settings)
         curve = [CurvePoint(0, 0.0, runner.compute_loss())]
@@ -120,7 +139,9 @@ def _rehearse_run(
                     CurvePoint(number, fleet.commit_seconds[number - 1] / 3600, runner.compute_loss())
                 )
         drift = runner.compute_drift()
-    download_bytes = fleet.download_bytes * fmean(runner.patch_bits) / fleet.patch_bits
+    download_bytes = fleet.download_bytes
+    if job.spec.download == "patch":
+        download_bytes += fleet.revision_bytes * (fmean(runner.patch_bits) / fleet.patch_bits - 1)
     return Rehearsal(
         settings=run.swept_values,
         initial_loss=curve[0].loss,
@@ -156,7 +177,10 @@ def rehearse_job(
     runs, results = list_runs(spec, overrides or {}, sweep or {}), list[Rehearsal]()
     if page_path is not None and not (Path(page_path).suffix == ".html" and Path(page_path).parent.is_dir()):
         raise InvalidInputError(f"the page {page_path} must end in .html, and be in an existing directory")
-    data = load_proxy_data(Path(data_path), Path(eval_path) if eval_path else None)
+    data_by_periods = {
+        periods: load_proxy_data(Path(data_path), Path(eval_path) if eval_path else None, periods)
+        for periods in dict.fromkeys(run.spec.periods for run in runs)
+    }
     process_count = process_count or count_usable_cpus()
 
     def report_run(stage: str, completed_count: int, total_count: int | None) -> None:
@@ -168,6 +192,7 @@ def rehearse_job(
         base = BaseModel(require_model(Path(job_path), model_name), directory)
         jobs = [plan_rehearsal(run.spec, base.layout, run.rehearsal.block_parameters) for run in runs]
         for run, job in zip(runs, jobs, strict=True):
+            data = data_by_periods[run.spec.periods]
             try:
                 results.append(_rehearse_run(run, job, base, data, process_count, report_run))
             except ModelLoadError as error:

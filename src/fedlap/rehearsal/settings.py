@@ -12,7 +12,6 @@ from msgspec.structs import asdict, replace
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec, WrittenJobSpec, validate_new_spec
 from fedlap.protocol.validation import explain_error
-from fedlap.protocol.work import count_round_tokens
 from fedlap.simulation.scenario import FleetTable
 
 MAX_RUN_COUNT = 100
@@ -36,6 +35,8 @@ _FLEET_KEYS = (
     "task_limit_rounds",
     "task_gap_rounds",
 )
+# A rehearsal has no evaluation by clients, no self-pause and no competing job.
+_UNMODELLED_KEYS = ("divergence_factor", "gain_clip", "priority")
 
 
 class RehearsalSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -61,7 +62,7 @@ class RunSettings(NamedTuple):
     spec: JobSpec
     rehearsal: RehearsalSettings
     fleet: FleetTable
-    """Its size and transfer_ratio are placeholders."""
+    """Its size, train_seconds and transfer_ratio are placeholders."""
 
 
 def list_runs(
@@ -81,6 +82,19 @@ def list_runs(
     return [_create_run({**asdict(spec), **overrides, **item}, item) for item in combinations]
 
 
+def _refuse_unmodelled_keys(spec: JobSpec) -> None:
+    for field in msgspec.structs.fields(JobSpec):
+        if field.name in _UNMODELLED_KEYS and getattr(spec, field.name) != field.default:
+            raise InvalidInputError(
+                f"a rehearsal does not model {field.name}: rehearse a copy of the job file without that key"
+            )
+    if spec.eligibility and spec.fleet_size is None:
+        raise InvalidInputError(
+            "a rehearsal does not model eligibility: pass the number of eligible clients as "
+            "`--set fleet_size=COUNT`, and their chats as --data"
+        )
+
+
 def _create_run(values: Mapping[str, Any], swept_values: dict[str, Any]) -> RunSettings:
     def convert_values(struct_type: type[Any], keys: Sequence[str], **defaults: float) -> Any:
         try:
@@ -96,6 +110,7 @@ def _create_run(values: Mapping[str, Any], swept_values: dict[str, Any]) -> RunS
         raise InvalidInputError(
             f'a job of kind = "{spec.kind}" trains nothing to rehearse: use `fedlap eval`'
         )
+    _refuse_unmodelled_keys(spec)
     spec = replace(spec, fleet_size=spec.fleet_size or _DEFAULT_COHORTS_PER_FLEET * spec.clients_per_round)
     rehearsal = convert_values(RehearsalSettings, RehearsalSettings.__struct_fields__)
     has_windows = spec.fleet_size >= _MIN_COHORTS_FOR_WINDOWS * spec.clients_per_round
@@ -104,7 +119,7 @@ def _create_run(values: Mapping[str, Any], swept_values: dict[str, Any]) -> RunS
         _FLEET_KEYS,
         population=2,
         clients_per_round=2,
-        train_seconds=count_round_tokens(spec) / rehearsal.tokens_per_second,
+        train_seconds=1.0,
         **_UNEVEN_FLEET,
         **(_ONLINE_WINDOWS if has_windows else {}),
     )

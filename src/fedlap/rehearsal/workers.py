@@ -8,7 +8,7 @@ import multiprocessing
 import os
 import signal
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
@@ -21,6 +21,7 @@ from fedlap.client.trainer import BlockBits
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.kernels import Floats
 from fedlap.codec.stripes import get_block_values
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import count_step_tokens
 from fedlap.rehearsal.cohort_mean import compute_terms
@@ -95,24 +96,42 @@ class Worker:
         self._blocks[block] = bits
         self.trainer.write_block(block, bits)
 
-    def sum_losses(self) -> tuple[float, int]:
-        return self.evaluator.sum_losses(self._blocks)
+    def sum_losses(self, newer_blocks: Mapping[int, BlockBits]) -> list[tuple[float, int]]:
+        """Only the evaluator gets `newer_blocks`, because with overlap the trainer is one version behind."""
+        return self.evaluator.sum_losses(self._merge_blocks(newer_blocks))
 
-    def sum_divergences(self) -> tuple[float, int]:
-        return self.evaluator.sum_divergences(self._blocks)
+    def sum_divergences(self, newer_blocks: Mapping[int, BlockBits]) -> list[tuple[float, int]]:
+        return self.evaluator.sum_divergences(self._merge_blocks(newer_blocks))
+
+    def _merge_blocks(self, newer_blocks: Mapping[int, BlockBits]) -> list[BlockBits]:
+        return [newer_blocks.get(block, bits) for block, bits in enumerate(self._blocks)]
+
+    def list_example_lengths(self, chat_records: bytes, count: int) -> list[int]:
+        """Return the lengths of the first `count` examples that a client with `chat_records` draws."""
+        (dataset := self._create_dataset(chat_records)).start_round(self.job.spec.seed)
+        return [len(example.token_ids) for example in dataset.draw_batch(count)]
+
+    def _create_dataset(self, chat_records: bytes) -> ClientDataset:
+        self._chat_path.write_bytes(chat_records)
+        return ClientDataset(ChatFile(self._chat_path), self.evaluator.encoder)
 
     def train_client(self, task: ClientTask) -> ClientResult:
         job, trainer = self.job, self.trainer
         generator = np.random.default_rng([job.spec.seed, task.round, task.update.phone_index])
-        self._chat_path.write_bytes(task.chat_records)
-        trainer.select_client(ClientDataset(ChatFile(self._chat_path), self.evaluator.encoder), task.guard)
+        trainer.select_client(self._create_dataset(task.chat_records), task.guard)
         if job.spec.overlap and task.round > 1:
             self._write_provisional_block(job.get_block(task.round - 1), task.previous_delta)
         trainer.start_round(job.get_block(task.round), int(generator.integers(2**32)))
-        trainer.train_steps(task.update.step_count)
+        trainer.train_steps(task.update.real_step_count or task.update.step_count)
         result = trainer.finish_round()
         is_finite = np.isfinite(result.delta).all() and np.isfinite(result.train_loss or 0)
         delta = result.delta if is_finite else np.zeros_like(result.delta)
+        if job.masking is None and job.spec.max_update_rms is not None:
+            if (rms := math.sqrt(np.square(delta).mean())) > job.max_update_rms:
+                raise InvalidInputError(
+                    f"an update of round {task.round} has an RMS of {rms:.3g}, which exceeds max_update_rms "
+                    f"({job.max_update_rms:.3g}), so aggregators would refuse it"
+                )
         weight = min(max(result.example_count, 1), job.max_update_weight)
         terms = compute_terms(job, task.round, task.update, delta, weight, generator.bytes(32))
         return ClientResult(delta, terms, weight, task.guard)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, cast
 
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
-from fedlap.client.compute.schedule import Schedule
+from fedlap.client.compute.schedule import Schedule, has_schedule
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.state.pacing import Pacer, RoundTimes, StepProgress
 from fedlap.client.trainer import StepTimes
@@ -90,6 +90,7 @@ class Client:
             seconds = service.compute_transfer_seconds(size_bytes, self.profile.downlink_bytes_per_second)
             self._pacer.download_rate.add_sample(round(size_bytes / _WIRE_FACTOR), seconds, False)
             service.figures.download_bytes += size_bytes
+            service.figures.revision_bytes += size_bytes
             seconds += service.latency_seconds * (min(missed_count, len(service.block_seconds)) - 1)
             seconds += service.draw_install_seconds()
             start_time = max(now, self._usable_at)
@@ -176,11 +177,10 @@ class Client:
             if now < (self._usable_at if is_latest else self._base_usable_at):
                 return
             train_seconds = service.block_seconds[terms.block] / self.profile.speed
-            self._step_seconds = (
-                train_seconds * self._random.gauss(1.003, 0.003) / service.job.spec.local_steps
-            )
+            work_seconds = service.work_ratio * train_seconds * self._random.gauss(1.003, 0.003)
+            self._step_seconds = self._real_step_seconds = work_seconds / service.job.spec.local_steps
             self._times, self._delay_seconds, self._started_at = None, service.encode_seconds, now
-            if service.descriptor.guarantee:
+            if has_schedule(service.descriptor):
                 self._follow_schedule(number, terms.block)
             self._is_training, self._last_round = True, number
             self._trained_rounds = {number, *self._trained_rounds.intersection(service.rounds)}
@@ -195,7 +195,7 @@ class Client:
             return
 
     def _follow_schedule(self, number: int, block: int) -> None:
-        """Take the public times of a private round: the paired evaluation, the grace and the encoding."""
+        """Take the public times of a scheduled round: the paired evaluation, the grace and the encoding."""
         job, steps = self._service.descriptor, StepTimes(self._step_seconds, self._step_seconds)
         schedule = Schedule(job.spec, steps, encoding_seconds=self._service.encode_seconds)
         reference_blocks: dict[int, str] | None = {} if get_measured_evaluation(job, number) else None
@@ -207,6 +207,8 @@ class Client:
                 ),
             )
         )
+        if job.spec.round_seconds is not None:
+            self._step_seconds = self._times.step_seconds
         self._started_at += self._times.lead_seconds
         self._delay_seconds = self._times.grace_seconds + schedule.max_encoding_seconds
 
@@ -247,6 +249,9 @@ class Client:
             self.allowance, _ = self.allowance.charge_round(number)
         pacer.record_round_end(number, progress._replace(should_continue=False), self._clock.now)
         self._service.figures.trained_steps += step_count
+        if self._service.job.spec.round_seconds is not None:
+            real_count = math.ceil(step_count * step_seconds / self._real_step_seconds)
+            self._service.figures.real_step_counts[number, self.client_id] = real_count
         grace_seconds = self._times.grace_seconds if self._times else 0.0
         remaining_seconds = self._get_deadline(terms) - self._clock.now - grace_seconds
         width = pacer.choose_width(terms.block, remaining_seconds, terms.transfer_seconds, terms.max_stripes)

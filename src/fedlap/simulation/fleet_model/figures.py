@@ -18,6 +18,10 @@ if TYPE_CHECKING:
 class Figures:
     def __init__(self) -> None:
         self.start_time = self.end_time = self.download_bytes = self.invited_seconds = 0.0
+        self.revision_bytes = 0.0
+        """The part of download_bytes that is patches or raw blocks."""
+        self.real_step_counts: dict[tuple[int, str], int] = {}
+        """By round and client id, with round_seconds: the trainer's steps that fit in the scheduled ones."""
         self.trained_steps = self.best_steps = self.max_committed_cohort_size = self.max_cohort_size = 0
         self.commit_times: list[float] = []
         self.update_counts: list[int] = []

@@ -47,6 +47,8 @@ class Assumptions:
     block_cost_spread: float = 1.0
     """The slowest block's training time / the fastest one's."""
     never_loading_share: float = 0.0
+    work_ratio: float = 1.0
+    """The median phone's time for local_steps / train_seconds. Only a job's round_seconds separates them."""
 
 
 @dataclass
@@ -74,6 +76,9 @@ class Service:
         parameter_count = scenario.model.block_parameters
         trained_share = self.descriptor.stripe_count / STRIPE_COUNT
         self.patch_bytes = assumptions.patch_bits * trained_share * parameter_count / 8
+        if self.descriptor.spec.download == "raw":
+            self.patch_bytes = 2 * parameter_count
+        self.work_ratio = assumptions.work_ratio
         self.encode_seconds = assumptions.encode_seconds_per_parameter * parameter_count
         self.latency_seconds = assumptions.latency_seconds
         self.availability = scenario.fleet.create_availability_model()
@@ -120,6 +125,8 @@ class Service:
 
     def compute_catch_up_bytes(self, missed_count: int) -> float:
         block_count = self.scenario.model.block_count
+        if self.descriptor.spec.download == "raw":
+            return self.patch_bytes * min(missed_count, block_count)
         jump_patches = block_count * (missed_count / block_count) ** self._assumptions.jump_exponent
         return self.patch_bytes * min(missed_count, jump_patches)
 

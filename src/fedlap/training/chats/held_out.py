@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.periods import Periods, parse_period
 from fedlap.training.chats.formats import Chat
 
 HELD_OUT_INTERVAL = 10
@@ -58,6 +59,18 @@ def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.bool_]:
     is_common = keys // _KEY_BASE == np.median(keys // _KEY_BASE if keys.size else 0)
     is_common &= 2 * is_common.sum() > keys.size and np.unique(keys[is_common]).size >= _MIN_COMMON_COUNT
     return np.asarray(np.where(is_common, keys % _KEY_BASE % HELD_OUT_INTERVAL == 0, keys), np.bool_)
+
+
+def select_period_chats(chats: Iterable[Chat], periods: Periods) -> list[Chat]:
+    """Return the chats that a job with `periods` reads. An empty tuple selects every chat."""
+    days = {day for name in periods for day in parse_period(name).days}
+    selected = [chat for chat in chats if not periods or chat.creation_day in days]
+    if periods and not selected:
+        raise InvalidInputError(
+            f"no chat has a `created_at` in the job's periods ({', '.join(periods)}). Name other periods: "
+            "`eval` has --period, and `job rehearse` has --set 'periods=[]'"
+        )
+    return selected
 
 
 def select_held_out_chats(chats: Iterable[Chat]) -> list[Chat]:
