@@ -1,0 +1,43 @@
+"""The kept share of a continuation's GGUF export is that of its own change."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from fedlap.client import events
+from fedlap.protocol.errors import InvalidInputError
+from fedlap.training.trainer import ChatTrainer
+from tests.support.checkpoints import create_checkpoint, write_chats
+from tests.support.clients import Device, run_devices
+from tests.support.gguf_files import write_gguf
+from tests.training import test_job_commands
+from tests.training.test_gguf_jobs import JOB_TEXT
+from tests.training.test_job_commands import run_command
+
+cluster = test_job_commands.cluster
+
+
+@pytest.mark.xfail(strict=True, reason="the kept share is that of all jobs since the base")
+async def test_export_that_rounds_away_only_the_last_job_is_refused(cluster, tmp_path):
+    write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "assistant.gguf")
+    devices = [Device(cluster.create_profile("device", name), tmp_path / name) for name in "ab"]
+    for device in devices:
+        device.trainer = ChatTrainer(write_chats(tmp_path / f"{device.client_id}.jsonl"))
+
+    async def run_job(text, *options):
+        Path("job.toml").write_text(text)
+        job_id = (await run_command("job", "submit", "job.toml", *options)).strip()
+        async with run_devices(*devices):
+            await asyncio.gather(*(device.wait_for_event(events.JobCompleted) for device in devices))
+        for device in devices:
+            device.events.clear()
+        return job_id
+
+    first_id = await run_job(JOB_TEXT)
+    second_id = await run_job(JOB_TEXT + "server_learning_rate = 0.02\n", "--from", first_id)
+
+    await run_command("job", "export", first_id, "first.gguf", "--type", "Q8_0")
+    with pytest.raises(InvalidInputError, match=r"too fine for Q8_0.*--type F16"):
+        await run_command("job", "export", second_id, "second.gguf", "--type", "Q8_0")
+    await run_command("job", "export", second_id, "second.gguf", "--type", "F16")
