@@ -12,13 +12,12 @@ from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.clients import Device, run_devices
 from tests.support.gguf_files import write_gguf
 from tests.training import test_job_commands
-from tests.training.test_gguf_jobs import JOB_TEXT
 from tests.training.test_job_commands import run_command
 
+JOB_TEXT = 'model = "assistant.gguf"\nclients_per_round = 2\n'
 cluster = test_job_commands.cluster
 
 
-@pytest.mark.xfail(strict=True, reason="the kept share is that of all jobs since the base")
 async def test_export_that_rounds_away_only_the_last_job_is_refused(cluster, tmp_path):
     write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "assistant.gguf")
     devices = [Device(cluster.create_profile("device", name), tmp_path / name) for name in "ab"]
@@ -34,10 +33,11 @@ async def test_export_that_rounds_away_only_the_last_job_is_refused(cluster, tmp
             device.events.clear()
         return job_id
 
-    first_id = await run_job(JOB_TEXT)
-    second_id = await run_job(JOB_TEXT + "server_learning_rate = 0.02\n", "--from", first_id)
+    first_id = await run_job(JOB_TEXT + "rounds = 8\nupload_bits = 2\nlearning_rate = 0.002\n")
+    second_text = JOB_TEXT + "rounds = 4\nlocal_steps = 3\nserver_learning_rate = 0.05\n"
+    second_id = await run_job(second_text, "--from", first_id)
 
-    await run_command("job", "export", first_id, "first.gguf", "--type", "Q8_0")
-    with pytest.raises(InvalidInputError, match=r"too fine for Q8_0.*--type F16"):
-        await run_command("job", "export", second_id, "second.gguf", "--type", "Q8_0")
+    await run_command("job", "export", first_id, "first.gguf")
+    with pytest.raises(InvalidInputError, match="too fine for the base's tensor types"):
+        await run_command("job", "export", second_id, "second.gguf")
     await run_command("job", "export", second_id, "second.gguf", "--type", "F16")

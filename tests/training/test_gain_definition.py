@@ -16,8 +16,6 @@ from tests.support.imported_job import ImportedJob
 from tests.training.test_dataset import create_dataset
 from tests.training.test_held_out import load_trainer, split_replies, write_records
 
-pytestmark = pytest.mark.xfail(strict=True, reason="clients, eval and exports use different gains")
-
 
 def evaluate_held_out(model, chat_path, *options):
     arguments = ["eval", model, "--data", chat_path, "--held-out", "--samples", 0, "--json", *options]
@@ -92,4 +90,6 @@ def test_eval_reads_only_the_periods_of_the_job(tmp_path):
 def test_kept_share_of_an_export_holds_for_the_lower_bound_of_the_gain():
     error = RoundingError(0.01, change_squares=1, products=1, error_squares=1, unit_noise_squares=1)
 
-    assert error.estimate_kept_share(Gain(version=1, value=0.5, error=0.4)) == pytest.approx(0.9)
+    gain = Gain(version=1, first_version=1, reference_version=0, value=0.5, error=0.4, clip=4)
+
+    assert error.estimate_kept_share(gain) == pytest.approx(0.9)

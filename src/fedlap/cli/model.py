@@ -198,7 +198,8 @@ def evaluate_models(
     periods: Annotated[
         list[str] | None,
         typer.Option(
-            "--period", help="With --federated: a budget period. Repeatable. Default: the candidate's."
+            "--period",
+            help="With --federated or --held-out: a budget period. Repeatable. Default: the last model's.",
         ),
     ] = None,
     fails_if_worse: Annotated[
@@ -219,7 +220,7 @@ def evaluate_models(
     held_out: Annotated[
         bool,
         typer.Option(
-            "--held-out", help="Use only the chats that clients hold out, and weigh each client_id equally."
+            "--held-out", help="Compute the loss of a job's gain, on the chats that clients hold out."
         ),
     ] = False,
     samples: Annotated[int, typer.Option(min=0, help="Number of sample replies.")] = 3,
@@ -243,9 +244,11 @@ def evaluate_models(
         )
     if data is None:
         raise typer.BadParameter("either --data or --federated is required")
-    if fails_if_worse or periods or (by, clients, epsilon, timeout_seconds) != (None, None, None, None):
+    if periods and not held_out:
+        raise typer.BadParameter("--period needs --federated or --held-out")
+    if fails_if_worse or (by, clients, epsilon, timeout_seconds) != (None, None, None, None):
         raise typer.BadParameter(
-            "--by, --clients, --epsilon, --period, --timeout-seconds and --fail-if-worse need --federated"
+            "--by, --clients, --epsilon, --timeout-seconds and --fail-if-worse need --federated"
         )
     from fedlap.cli.display import open_progress_display
     from fedlap.model.gguf.checkpoint import convert_to_directory
@@ -255,19 +258,23 @@ def evaluate_models(
     require_extra("train", "transformers")
     from fedlap.training.chats.dates import describe_creation_days
     from fedlap.training.chats.files import read_chats
-    from fedlap.training.chats.held_out import select_held_out_chats
+    from fedlap.training.chats.held_out import select_held_out_chats, select_period_chats
     from fedlap.training.evaluation.general_prompts import read_prompts
-    from fedlap.training.evaluation.models import choose_max_length, create_baseline, evaluate_model
+    from fedlap.training.evaluation.models import (
+        choose_max_length,
+        create_baseline,
+        evaluate_model,
+        list_job_specs,
+    )
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
     typer.echo(describe_creation_days([chat.creation_day for chat in chats]), err=True)
-    chats = select_held_out_chats(chats) if held_out else chats
     directories = {model: _locate_model(model, profile) for model in (*models, baseline) if model is not None}
+    files = {model: path for model, path in directories.items() if path.is_file()}
     with open_scratch_directory() as scratch, open_progress_display() as display:
-        for index, (model, path) in enumerate(directories.items()):
-            if path.is_file():
-                display.show_stage(f"Dequantising {model}")
-                directories[model] = convert_to_directory(path, scratch / f"file-{index}")
+        for index, (model, path) in enumerate(files.items()):
+            display.show_stage(f"Dequantising {model}")
+            directories[model] = convert_to_directory(path, scratch / f"file-{index}")
         baseline = baseline or _choose_baseline(directories)
         if baseline is not None:
             directories.setdefault(baseline, Path(baseline))
@@ -277,7 +284,12 @@ def evaluate_models(
             directories |= run_operator_call(
                 profile, lambda client: fetch_models(client, references, scratch, display.show_stage)
             )
-        max_length = max_length or choose_max_length(directories.values())
+        paths = directories | files
+        if held_out:  # The last model that a job has trained is the candidate, whose settings clients use.
+            for spec in list_job_specs(paths[model] for model in models)[-1:]:
+                periods, max_length = periods or list(spec.periods), max_length or spec.max_length
+            chats = select_held_out_chats(select_period_chats(chats, tuple(periods or ())))
+        max_length = max_length or choose_max_length(paths.values())
         display.show_stage("Generating the baseline's replies")
         baseline_replies = create_baseline(directories[baseline], prompt_texts) if baseline else None
         evaluations: dict[str, Evaluation] = {}

@@ -126,12 +126,12 @@ class Worker:
         result = trainer.finish_round()
         is_finite = np.isfinite(result.delta).all() and np.isfinite(result.train_loss or 0)
         delta = result.delta if is_finite else np.zeros_like(result.delta)
-        if job.masking is None and job.spec.max_update_rms is not None:
-            if (rms := math.sqrt(np.square(delta).mean())) > job.max_update_rms:
-                raise InvalidInputError(
-                    f"an update of round {task.round} has an RMS of {rms:.3g}, which exceeds max_update_rms "
-                    f"({job.max_update_rms:.3g}), so aggregators would refuse it"
-                )
+        is_limited = job.masking is None and job.spec.max_update_rms is not None
+        if is_limited and (rms := math.sqrt(np.square(delta).mean())) > job.max_update_rms:
+            raise InvalidInputError(
+                f"an update of round {task.round} has an RMS of {rms:.3g}, which exceeds max_update_rms "
+                f"({job.max_update_rms:.3g}), so aggregators would refuse it"
+            )
         weight = min(max(result.example_count, 1), job.max_update_weight)
         terms = compute_terms(job, task.round, task.update, delta, weight, generator.bytes(32))
         return ClientResult(delta, terms, weight, task.guard)

@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedlap.training.chats.files import ChatFile
+from fedlap.training.chats.formats import Chat
 from fedlap.training.chats.held_out import list_held_out_replies
 from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
 from fedlap.training.encoding.client_encoder import ClientEncoder
@@ -20,6 +21,15 @@ _SEGMENT_DTYPE = np.dtype(
     [("key", np.int64), *((name, np.int32) for name in ("chat", "segment", "example_count", "draw_count"))]
 )
 """`chat` is a row of the file's index. `example_count` is 1 until the segment has been tokenised."""
+_MAX_HELD_OUT_LENGTH = 256
+# A sample's limit over its nominal tokens. With typical chats, the mean is then near the nominal number.
+_MAX_SAMPLE_RATIO = 1.5
+
+
+def encode_held_out_windows(encoder: ClientEncoder | ChatEncoder, chat: Chat, segment: int) -> list[Example]:
+    """Return the windows in which clients and `eval --held-out` compute a segment's loss."""
+    windows = encoder.encode_windows(chat, segment)
+    return [part for window in windows for part in window.split_to_length(_MAX_HELD_OUT_LENGTH)]
 
 
 class ClientDataset:
@@ -79,20 +89,31 @@ class ClientDataset:
         return list(itertools.islice(self._examples, batch_size))
 
     def draw_held_out_examples(self, token_count: int, seed: int) -> list[Example]:
-        """Return random windows of distinct held-out chats: `token_count` tokens, and at most twice that."""
+        """Return one window each of distinct held-out chats, with about `token_count` tokens in all.
+
+        The mean of the windows' losses per target is an unbiased estimate of the chats' mean loss per target,
+        for any `token_count`. For that, a window is drawn in proportion to its targets, and the first that
+        does not fit ends the sample and is omitted: including it would favour long chats.
+        """
         self.refresh_chats()
-        generator, examples, remaining_count = np.random.default_rng(seed), [], 2 * token_count
-        for row in generator.permutation(self._index[self._index["is_held_out"] != 0]):
-            if remaining_count <= token_count:
-                break
+        rows, examples = self._index[self._index["is_held_out"] != 0], list[Example]()
+        # All clients have the same `seed`, and their samples must be independent.
+        generator = np.random.default_rng([seed, *rows["key"][:1].astype(np.uint64).tolist()])
+        remaining_count = _MAX_SAMPLE_RATIO * token_count
+        for row in generator.permutation(rows):
             if (chat := self._chat_file.read_chat(row)) is None:
                 continue
-            chat = replace(chat, reply_indexes=list_held_out_replies(chat))
-            segment = int(generator.integers(len(chat.reply_indexes))) // SEGMENT_REPLY_COUNT
-            if windows := self._encoder.encode_windows(chat, segment):
-                example = windows[generator.integers(len(windows))]
-                examples.append(example.crop_to_length(remaining_count, generator))
-                remaining_count -= len(examples[-1].token_ids)
+            if not (reply_indexes := list_held_out_replies(chat, int(row["is_held_out"]))):
+                continue
+            segment = int(generator.integers(len(reply_indexes))) // SEGMENT_REPLY_COUNT
+            chat = replace(chat, reply_indexes=reply_indexes)
+            if windows := encode_held_out_windows(self._encoder, chat, segment):
+                counts = np.array([len(window.target_positions) for window in windows])
+                example = windows[generator.choice(len(windows), p=counts / counts.sum())]
+                remaining_count -= len(example.token_ids)
+                if remaining_count < 0:
+                    return examples or [example]
+                examples.append(example)
         return examples
 
     def _iterate_examples(self, generator: np.random.Generator) -> Iterator[Example]:

@@ -193,10 +193,9 @@ class ChatTrainer:
         )
 
     def _compute_mean_loss(self, examples: Sequence[Example]) -> float:
-        """Return the loss per target with the stored values."""
-        return sum(self.backend.compute_losses(examples)) / sum(
-            len(item.target_positions) for item in examples
-        )
+        """Return the mean of the examples' losses per target, with the stored values."""
+        pairs = zip(self.backend.compute_losses(examples), examples, strict=True)
+        return sum(loss / len(example.target_positions) for loss, example in pairs) / len(examples)
 
     def train_step(self) -> bool:
         current = self._round
@@ -268,7 +267,7 @@ class ChatTrainer:
     def evaluate_held_out(self) -> float | None:
         """The sample changes with set_round_number and start_round, and with nothing else."""
         if self._held_out_examples is None:
-            # An evaluation job has the time of a round, for two passes over up to twice these tokens.
+            # An evaluation job has the time of a round, for two passes over up to 1.5 times these tokens.
             token_count = count_round_tokens(self._job.spec) // 4 if self._job.comparison else EXAMPLE_TOKENS
             self._held_out_examples = self.dataset.draw_held_out_examples(token_count, self._round_number)
         loss = None

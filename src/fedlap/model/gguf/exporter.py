@@ -55,13 +55,13 @@ class RoundingError:
         self.unit_noise_squares += information * tensor.rate_factor**2 * count
 
     def estimate_kept_share(self, gain: Gain | None) -> float:
-        """Return the share of the change that the file holds, minus what its error costs of the `gain`."""
+        """Return the share of the change that the file holds, minus its error's cost in the least `gain`."""
         if not self.change_squares:
             return 1.0
         lost_share = _MAX_NOISE_COST_PER_GAIN * self.error_squares / self.change_squares
         if gain is not None and gain.value > gain.error and self.noise_sensitivity:
             added_loss = self.noise_sensitivity * self.error_squares / self.unit_noise_squares
-            lost_share = min(lost_share, added_loss / gain.value)
+            lost_share = min(lost_share, added_loss / (gain.value - gain.error))
         return max(min(self.products / self.change_squares, 1.0) - lost_share, 0.0)
 
 
@@ -92,6 +92,11 @@ def list_gguf_blobs(chain: ManifestChain, version: int) -> list[str]:
     ]
 
 
+def list_estimate_blobs(chain: ManifestChain, version: int) -> list[str]:
+    """Return the digests that GgufExporter reads, including those for measure_continuation_error."""
+    return list(dict.fromkeys([*list_gguf_blobs(chain, version), *list_gguf_blobs(chain, 0)]))
+
+
 class GgufExporter:
     def __init__(self, chain: ManifestChain, version: int, get_blob_path: Callable[[str], Path]) -> None:
         self._chain, self._version, self._get_blob_path = chain, version, get_blob_path
@@ -119,16 +124,14 @@ class GgufExporter:
         def write_block(block: int) -> RoundingError:
             error = RoundingError(layout.noise_sensitivity)
             with path.open("r+b") as file:
-                for item, bits in self._iterate_trained_tensors(block):
+                for item, bits in self._iterate_trained_tensors(block, self._version):
                     tensor = self._tensors[item.name]
                     file.seek(offsets[tensor.offset])
                     source, output_type = sources[tensor.offset], types[tensor.offset]
                     file.writelines(_change_tensor(item, tensor, source, bits, output_type, error))
             return error
 
-        with ThreadPoolExecutor(_THREAD_COUNT) as pool:
-            errors = [astuple(item)[1:] for item in pool.map(write_block, range(len(layout.blocks)))]
-        return len(header), RoundingError(layout.noise_sensitivity, *np.sum(errors, axis=0).tolist())
+        return len(header), self._sum_block_errors(write_block)
 
     def stream_file(self, matrix_type: GgufType | None) -> tuple[int, int, Iterator[bytes]]:
         """Return the header's size, the size and the bytes of write_file's file. Hold one block at a time."""
@@ -147,7 +150,7 @@ class GgufExporter:
                 return
             if offset not in loaded:
                 loaded.clear()
-                for item in self._iterate_trained_tensors(blocks[offset]):
+                for item in self._iterate_trained_tensors(blocks[offset], self._version):
                     loaded[self._tensors[item[0].name].offset] = item
             layout, bits = loaded[offset]
             # Unlike the mapping of the base, this copy leaves the resident set again.
@@ -172,9 +175,38 @@ class GgufExporter:
         trained = [self._tensors[item.name] for block in blocks for item in block.tensors]
         return {tensor.offset: _choose_type(tensor, matrix_type) for tensor in trained}
 
-    def _iterate_trained_tensors(self, block: int) -> Iterator[tuple[TensorLayout, Bits]]:
+    def measure_continuation_error(self, matrix_type: GgufType | None) -> RoundingError | None:
+        """Return the error of the change from the export of version 0, or None if that is the base.
+
+        The error of write_file is that of the change from the base, which earlier jobs can dominate.
+        """
+        if tuple(self._chain.manifests[0].blocks) == tuple(self._base.blocks):
+            return None
+
+        def measure_block(block: int) -> RoundingError:
+            error = RoundingError(self._chain.descriptor.layout.noise_sensitivity)
+            versions = (self._iterate_trained_tensors(block, version) for version in (0, self._version))
+            for (item, old_bits), (_, new_bits) in zip(*versions, strict=True):
+                if len((tensor := self._tensors[item.name]).shape) > 1:
+                    source, output_type = self._sources[tensor.offset], _choose_type(tensor, matrix_type)
+                    old, new = (
+                        _compute_values(item, tensor, source, bits, output_type)
+                        for bits in (old_bits, new_bits)
+                    )
+                    error.add_values(item, new_bits.size, new[0] - old[0], new[1] - old[1])
+            return error
+
+        return self._sum_block_errors(measure_block)
+
+    def _sum_block_errors(self, measure_block: Callable[[int], RoundingError]) -> RoundingError:
+        layout = self._chain.descriptor.layout
+        with ThreadPoolExecutor(_THREAD_COUNT) as pool:
+            errors = [astuple(item)[1:] for item in pool.map(measure_block, range(len(layout.blocks)))]
+        return RoundingError(layout.noise_sensitivity, *np.sum(errors, axis=0).tolist())
+
+    def _iterate_trained_tensors(self, block: int, version: int) -> Iterator[tuple[TensorLayout, Bits]]:
         layout = self._chain.descriptor.layout.blocks[block]
-        bits = rebuild_revision(self._chain, block, self._version, self._read_blob)
+        bits = rebuild_revision(self._chain, block, version, self._read_blob)
         for tensor, (start, stop) in zip(layout.tensors, list_tensor_ranges(layout), strict=True):
             yield tensor, bits[start:stop]
 
@@ -246,6 +278,16 @@ def _change_tensor(
         if len(tensor.shape) > 1:
             error.add_values(layout, chunk_bits.size, *changes)
         yield data.data
+
+
+def _compute_values(
+    layout: TensorLayout, tensor: GgufTensor, source: Bytes, bits: Bits, output_type: GgufType
+) -> tuple[Floats, Floats]:
+    """Return the values of `bits` and those that an export stores for them, both in the file's order."""
+    data = b"".join(_change_tensor(layout, tensor, source, bits, output_type, RoundingError(None)))
+    bits = interleave_rows(bits.reshape(tensor.shape[0], -1), tensor.head_size).reshape(-1)
+    stored_values = dequantise_to_floats(np.frombuffer(data, np.uint8).copy(), output_type)
+    return convert_to_float32(bits, "bfloat16"), stored_values
 
 
 def _change_groups(

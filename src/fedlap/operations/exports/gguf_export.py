@@ -11,7 +11,7 @@ from typing import get_args
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.model import provenance
 from fedlap.model.gguf.delta import DeltaHeader, apply_delta_body, write_delta_content
-from fedlap.model.gguf.exporter import GgufExporter, get_base, list_gguf_blobs
+from fedlap.model.gguf.exporter import GgufExporter, get_base, list_estimate_blobs
 from fedlap.operations.exports.verification import Verification, verify_export
 from fedlap.operations.job_control.jobs import (
     ReportProgress,
@@ -76,11 +76,18 @@ def _write_model(
     exporter: GgufExporter, path: Path, matrix_type: MatrixType | None, gain: Gain | None
 ) -> tuple[int, float]:
     """Return the size of the header and the kept share. Refuse types that keep too little."""
-    header_bytes, error = exporter.write_file(path, matrix_type)
-    if (share := error.estimate_kept_share(gain)) >= MIN_KEPT_SHARE:
+
+    def write_file(output_type: MatrixType | None) -> tuple[int, float]:
+        """A continuation must keep both its own gain and that of all jobs since the base."""
+        header_bytes, error = exporter.write_file(path, output_type)
+        errors = filter(None, (error, exporter.measure_continuation_error(output_type)))
+        return header_bytes, min(item.estimate_kept_share(gain) for item in errors)
+
+    header_bytes, share = write_file(matrix_type)
+    if share >= MIN_KEPT_SHARE:
         return header_bytes, share
     for sufficient_type in get_args(MatrixType):
-        if exporter.write_file(path, sufficient_type)[1].estimate_kept_share(gain) >= MIN_KEPT_SHARE:
+        if write_file(sufficient_type)[1] >= MIN_KEPT_SHARE:
             break
     types = matrix_type or "the base's tensor types"
     raise InvalidInputError(
@@ -110,7 +117,7 @@ async def export_gguf(
     with _stage_file(output_path) as path:
         status, version = await resolve_version(client, reference)
         store, model_path = BlobStore(path.with_name("blobs"), is_durable=False), path.with_name("model")
-        chain = await download_chain(client, status, version, store, list_gguf_blobs, report_progress)
+        chain = await download_chain(client, status, version, store, list_estimate_blobs, report_progress)
         privacy = describe_privacy(chain.descriptor)
         report_progress("Quantising tensors", 0, None)
         exporter = await asyncio.to_thread(GgufExporter, chain, version, store.get_path)

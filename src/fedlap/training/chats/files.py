@@ -28,6 +28,7 @@ _CONTENT_FIELDS = ["reply_count", "held_out_key", "creation_day"]
 _INDEX_DTYPE = np.dtype(
     [(name, np.int64) for name in ("key", "offset", "line_number", *_CONTENT_FIELDS, "is_held_out")]
 )
+"""`is_held_out` is the result of select_held_out_keys: 0, or the number of the first held-out exchange."""
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _STALE_SIGNATURE = (0,)
 
@@ -245,7 +246,7 @@ class ChatFile:
         self._all_rows = np.frombuffer(values, _INDEX_DTYPE)
         self.select_periods(self._periods)
         skipped.log_causes()
-        if np.count_nonzero(self.index["reply_count"]) == self.index["is_held_out"].sum() > 0:
+        if np.count_nonzero(self.index["reply_count"]) == np.count_nonzero(self.index["is_held_out"]) > 0:
             logger.warning("every chat with a reply is held out, so training waits for more chats")
         if error_count:
             logger.warning("skipped %d invalid lines, the first: %s", error_count, first_error)

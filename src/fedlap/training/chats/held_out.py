@@ -4,7 +4,6 @@ import hashlib
 import unicodedata
 from collections.abc import Iterable
 from dataclasses import replace
-from itertools import compress
 
 import msgspec
 import numpy as np
@@ -32,15 +31,17 @@ def _hash_exchange(chat: Chat, start: int) -> tuple[int, int] | None:
     return int.from_bytes(hashlib.sha256(msgspec.json.encode(words)).digest()), stop
 
 
-def list_held_out_replies(chat: Chat) -> list[int]:
+def list_held_out_replies(chat: Chat, exchange_number: int = 1) -> list[int]:
     """Return the indexes of the replies to evaluate, or none if the chat is trained in every file.
 
     Only the opening decides: the first user message and the reply to it. So a chat, its copies and its later
     edits are all on the same side, on every device. A greeting before the opening is never evaluated.
+    With an `exchange_number` of 2 the opening is not evaluated either, because other chats train it.
     """
     if (opening := _hash_exchange(chat, 0)) is None or opening[0] % HELD_OUT_INTERVAL:
         return []
-    return [index for index in chat.reply_indexes if index >= opening[1]]
+    first = opening if exchange_number == 1 else _hash_exchange(chat, opening[1])
+    return [index for index in chat.reply_indexes if first and index >= first[1]]
 
 
 def compute_held_out_key(chat: Chat) -> int:
@@ -51,19 +52,23 @@ def compute_held_out_key(chat: Chat) -> int:
     return (opening[0] % _KEY_BASE + 1) * _KEY_BASE + second_hash % _KEY_BASE
 
 
-def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.bool_]:
-    """Return which of one client's chats are held out.
+def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return for each of one client's chats the number of the first held-out exchange, or 0 if it is trained.
 
     If an application opens most chats alike, their second exchange decides, or nothing would be trained.
     """
     is_common = keys // _KEY_BASE == np.median(keys // _KEY_BASE if keys.size else 0)
     is_common &= 2 * is_common.sum() > keys.size and np.unique(keys[is_common]).size >= _MIN_COMMON_COUNT
-    return np.asarray(np.where(is_common, keys % _KEY_BASE % HELD_OUT_INTERVAL == 0, keys), np.bool_)
+    is_second_held_out = (keys != 0) & (keys % _KEY_BASE % HELD_OUT_INTERVAL == 0)
+    return np.asarray(np.where(is_common, 2 * is_second_held_out, keys != 0), np.int64)
 
 
 def select_period_chats(chats: Iterable[Chat], periods: Periods) -> list[Chat]:
     """Return the chats that a job with `periods` reads. An empty tuple selects every chat."""
-    days = {day for name in periods for day in parse_period(name).days}
+    try:
+        days = {day for name in periods for day in parse_period(name).days}
+    except ValueError as error:
+        raise InvalidInputError(str(error)) from None
     selected = [chat for chat in chats if not periods or chat.creation_day in days]
     if periods and not selected:
         raise InvalidInputError(
@@ -78,11 +83,12 @@ def select_held_out_chats(chats: Iterable[Chat]) -> list[Chat]:
     client_chats: dict[str | None, list[Chat]] = {}
     for chat in chats:
         client_chats.setdefault(chat.client_id, []).append(chat)
-    selected = [
-        replace(chat, reply_indexes=list_held_out_replies(chat))
-        for group in client_chats.values()
-        for chat in compress(group, select_held_out_keys(np.array(list(map(compute_held_out_key, group)))))
-    ]
+    selected = []
+    for group in client_chats.values():
+        numbers = select_held_out_keys(np.array(list(map(compute_held_out_key, group))))
+        for chat, number in zip(group, numbers.tolist(), strict=True):
+            if number and (reply_indexes := list_held_out_replies(chat, number)):
+                selected.append(replace(chat, reply_indexes=reply_indexes))
     if not selected:
         raise InvalidInputError(
             f"the chat file has no held-out chat: clients hold out about 1 in {HELD_OUT_INTERVAL}"

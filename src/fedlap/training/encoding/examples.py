@@ -25,12 +25,15 @@ class Example:
         """Return a random one of the windows of `max_length` tokens that cover the targets."""
         if len(self.token_ids) <= max_length:
             return self
-        windows = list(
-            split_into_windows(
-                self.token_ids.tolist(), self.target_positions.tolist(), max_length, bos_count=1
-            )
-        )
+        windows = self.split_to_length(max_length)
         return windows[generator.integers(len(windows))]
+
+    def split_to_length(self, max_length: int) -> list["Example"]:
+        """Return the windows of at most `max_length` tokens that cover the targets."""
+        if len(self.token_ids) <= max_length:
+            return [self]
+        token_ids, targets = self.token_ids.tolist(), self.target_positions.tolist()
+        return list(split_into_windows(token_ids, targets, max_length, bos_count=1))
 
 
 def split_into_windows(

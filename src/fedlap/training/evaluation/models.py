@@ -11,11 +11,13 @@ from typing import Any, NamedTuple
 
 import torch
 
-from fedlap.model.provenance import PROVENANCE_FILE_NAME, read_provenance
+from fedlap.model.provenance import PROVENANCE_FILE_NAME, get_sidecar_path, read_provenance
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.job import JobSpec
 from fedlap.training.chats.files import read_chats
 from fedlap.training.chats.formats import Chat
-from fedlap.training.encoding.chat_encoder import ChatEncoder
+from fedlap.training.dataset import encode_held_out_windows
+from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
 from fedlap.training.encoding.replies import UnsupportedReplyError
 from fedlap.training.evaluation.drift import Baseline, compute_divergences, record_baseline
 from fedlap.training.evaluation.generation import decode_reply, generate_replies
@@ -110,21 +112,37 @@ def create_baseline(model_directory: Path, prompts: Sequence[str]) -> Baseline:
     return record_baseline(model, encoder, prompts)
 
 
+def _compute_held_out_loss(model: Any, encoder: ChatEncoder, chats: Sequence[Chat]) -> tuple[float, int]:
+    """Return the clients' mean of what ClientDataset.draw_held_out_examples estimates, and the targets."""
+    terms, token_count = defaultdict[str | None, list[tuple[float, float]]](list), 0
+    for chat in chats:
+        encoder.skipped_replies.record_chat(chat)
+        for segment, start in enumerate(range(0, len(chat.reply_indexes), SEGMENT_REPLY_COUNT)):
+            loss_sum, count = compute_total_loss(model, encode_held_out_windows(encoder, chat, segment))
+            if count:
+                weight = min(len(chat.reply_indexes) - start, SEGMENT_REPLY_COUNT) / len(chat.reply_indexes)
+                terms[chat.client_id].append((loss_sum / count, weight))
+                token_count += count
+    losses = [fmean(*zip(*pairs, strict=True)) for pairs in terms.values()]
+    return fmean(losses or [0.0]), token_count
+
+
 def evaluate_model(
     model_directory: Path,
     chats: Sequence[Chat],
     max_length: int,
     sample_count: int = 0,
     baseline: Baseline | None = None,
-    weighs_clients_equally: bool = False,
+    is_held_out: bool = False,
 ) -> Evaluation:
-    """With `weighs_clients_equally`, the loss is the mean of each client_id's own, as in a job's gain."""
+    """With `is_held_out`, the loss is that of a job's gain: each client_id counts equally, and its chats."""
     encoder, model = _load_model(model_directory, max_length)
-    groups: defaultdict[str | None, list[Chat]] = defaultdict(list)
-    for chat in chats:
-        groups[chat.client_id if weighs_clients_equally else None].append(chat)
-    totals = [compute_total_loss(model, encoder.encode_chats(group)) for group in groups.values()]
-    if not (token_count := sum(count for _, count in totals)):
+    if is_held_out:
+        loss, token_count = _compute_held_out_loss(model, encoder, chats)
+    else:
+        loss_sum, token_count = compute_total_loss(model, encoder.encode_chats(chats))
+        loss = loss_sum / max(token_count, 1)
+    if not token_count:
         causes = "; ".join(encoder.skipped_replies.list_causes()) or "the file has no chat"
         raise InvalidInputError(f"the chat file has no reply to evaluate: {causes}")
     encoder.skipped_replies.log_causes()
@@ -136,7 +154,6 @@ def evaluate_model(
     samples, drift_samples = (
         _generate_samples(model, encoder, prompts) for prompts in (chat_prompts, drift_prompts[:sample_count])
     )
-    loss = fmean(loss_sum / count for loss_sum, count in totals if count)
     return Evaluation(loss, token_count, samples, drift, drift_samples)
 
 
@@ -145,12 +162,18 @@ def compute_held_out_loss(model_directory: Path, chat_path: Path, max_length: in
     return evaluate_model(model_directory, read_chats(chat_path), max_length).loss
 
 
-def choose_max_length(model_directories: Iterable[Path]) -> int:
+def list_job_specs(model_paths: Iterable[Path]) -> list[JobSpec]:
+    """Return the settings of the job of each exported directory or GGUF file among `model_paths`."""
+    return [
+        read_provenance(path).descriptor.spec
+        for path in model_paths
+        if (get_sidecar_path(path) if path.is_file() else path / PROVENANCE_FILE_NAME).is_file()
+    ]
+
+
+def choose_max_length(model_paths: Iterable[Path]) -> int:
     """Return the `max_length` of the first export's job. Losses are comparable only at one length."""
-    for directory in model_directories:
-        if (directory / PROVENANCE_FILE_NAME).is_file():
-            return read_provenance(directory).descriptor.spec.max_length
-    return _DEFAULT_MAX_LENGTH
+    return next((spec.max_length for spec in list_job_specs(model_paths)), _DEFAULT_MAX_LENGTH)
 
 
 def is_trained_export(model_directory: Path) -> bool:
