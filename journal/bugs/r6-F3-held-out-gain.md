@@ -11,6 +11,10 @@ A client draws chats uniformly and one window of each in proportion to its targe
 The sample's seed includes a chat's hash, because all clients had the same one. Where the second exchange decides, the evaluation starts there.
 A continuation's export also compares its file's values with those of version 0's export, and states the smaller share.
 
+**First attempt.** With that alone, `training/status_gain_differs_from_held_out_eval` still failed: +3.73 ±0.09 against +2.97. Each client's 128 tokens were one chat, and all 16 drew a short one, as they do in 1% of rounds.
+I kept the seed and measured the coverage on those chats, over 400 rounds with fixed gains per kind of chat. A 95% t interval held the truth in 58%, 85% and 91% for 4, 8 and 16 clients. With 384 tokens it does in 91%, 93% and 96%.
+A job without a schedule now draws 384. One with `round_seconds` has no time for that, so a small cohort's interval can still be too narrow. A private job's interval already allows for the largest spread.
+
 **Rejected.** Weighing tokens equally needs the token counts of all held-out chats, so a client would have to tokenise them all within a round's public time.
 
 **Remaining differences.** A job clips each client's difference at `gain_clip`, and `eval` does not. Clients of 0.5.0 send their former estimate. A client with too few chats to see that an opening is common still evaluates it, while others train it.
@@ -20,5 +24,5 @@ A continuation's export also compares its file's values with those of version 0'
 
 **Original scripts.** All four pass.
 
-**Cost.** A short reply weighs as much as a long one, also in `eval --held-out` and `eval --federated`, and no evaluation by clients sees more than 256 tokens of context. `eval --data` alone still weighs tokens equally, at `max_length`.
+**Cost.** Without a guarantee or `round_seconds`, a client's evaluation takes about three times the tokens. A short reply weighs as much as a long one, also in `eval --held-out` and `eval --federated`, and no evaluation by clients sees more than 256 tokens of context. `eval --data` alone still weighs tokens equally, at `max_length`.
 A continuation's export also downloads version 0, and quantises the trained matrices three times instead of once.

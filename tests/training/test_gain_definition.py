@@ -42,7 +42,7 @@ def test_samples_of_any_size_estimate_the_loss_of_eval_on_uneven_chats(tmp_path)
         trainer.write_block(block, job.blocks[block])
     expected_loss = evaluate_held_out(job.export_version(4, tmp_path / "model"), chat_path)["loss"]
 
-    # A training job draws 128 tokens, and an evaluation job 640 by default.
+    # A private training job draws 128 tokens, and an evaluation job 640 by default.
     for token_count, sample_count in ((128, 600), (640, 200)):
         losses, draw_examples = [], type(trainer.dataset).draw_held_out_examples
         trainer.dataset.draw_held_out_examples = lambda _, seed, count=token_count, draw=draw_examples: draw(
@@ -52,6 +52,21 @@ def test_samples_of_any_size_estimate_the_loss_of_eval_on_uneven_chats(tmp_path)
             trainer.set_round_number(number)
             losses.append(trainer.evaluate_held_out())
         assert np.mean(losses) == pytest.approx(expected_loss, abs=3 * np.std(losses) / sample_count**0.5)
+
+
+_ONE_CHAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Schedule has time for one chat")
+
+
+@pytest.mark.parametrize("round_seconds", [None, pytest.param(60, marks=_ONE_CHAT)])
+def test_job_without_noise_evaluates_several_chats_per_client(tmp_path, round_seconds):
+    records = [{"messages": create_messages(f"{index:110}", "Done.")} for index in range(200)]
+    write_records(tmp_path / "chats.jsonl", records)
+    job = ImportedJob(
+        create_checkpoint(tmp_path / "source"), tmp_path, max_length=512, round_seconds=round_seconds
+    )
+
+    assert (trainer := load_trainer(job, tmp_path)).evaluate_held_out() > 0
+    assert len(trainer._held_out_examples) == 4
 
 
 def test_common_opening_that_is_trained_is_not_evaluated(tmp_path):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
+from fedlap.client.compute.schedule import has_schedule
 from fedlap.client.revision import Revision
 from fedlap.client.trainer import BlockBits, CallCancelledError, ModelLoadError, RoundResult, StepTimes
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
@@ -29,6 +30,9 @@ from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter, count_packed_
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 
 _MIN_DIVERGENCE_NATS = 2.0
+# With one held-out chat per client, a small cohort often misses a rare kind of chat, and its interval is
+# then too narrow. A Schedule has time for only EXAMPLE_TOKENS.
+_UNSCHEDULED_SAMPLE_TOKENS = 3 * EXAMPLE_TOKENS
 
 logger = logging.getLogger(__name__)
 
@@ -267,8 +271,9 @@ class ChatTrainer:
     def evaluate_held_out(self) -> float | None:
         """The sample changes with set_round_number and start_round, and with nothing else."""
         if self._held_out_examples is None:
-            # An evaluation job has the time of a round, for two passes over up to 1.5 times these tokens.
-            token_count = count_round_tokens(self._job.spec) // 4 if self._job.comparison else EXAMPLE_TOKENS
+            token_count = EXAMPLE_TOKENS if has_schedule(self._job) else _UNSCHEDULED_SAMPLE_TOKENS
+            if self._job.comparison:  # It has a round's time, for two passes over 1.5 times these tokens.
+                token_count = count_round_tokens(self._job.spec) // 4
             self._held_out_examples = self.dataset.draw_held_out_examples(token_count, self._round_number)
         loss = None
         with self._hide_model_errors():
