@@ -21,7 +21,7 @@ twice, and a full cap would lock out the fleet. All devices enrol anew there, an
 
 **Tests.** `tests/issuer/test_revocation.py`. `test_revocation_sequences.py` starts from the state of 0.5.0, shuffles lost disks of every role, restores, a merge, a new
 cluster and the three rotations, and checks every revoked device after each step. In `test_registry.py`, the test that entries leave the nodes became one that they
-stay, the lost-disk test expects a refusal of the device in place of an issuer that serves nobody, and the test of the compaction is deleted with it.
+stay (a review restored its exact list of entries), the lost-disk test expects a refusal of the device in place of an issuer that serves nobody, and the test of the compaction is deleted with it.
 
 The upgrade also ran on processes of 0.5.0, with one retired and one recent revocation and no `revoked.txt` on the issuer's host. Both devices stayed refused, also after
 the later loss of that disk. With the disk lost before the upgrade, the issuer served nobody, also after an unrelated revocation, until its directory was deployed.

@@ -19,3 +19,4 @@ and reports how many of the devices never enrolled.
 
 **Cost.** A profile of a device that 0.5.0's issuer revoked stops working at the upgrade. The key holders' directory records device entries, like subjects. An entry that has only
 a hash does not lower the count of profiles, which falls when the credential expires or `issuer revoke` is repeated.
+`test_revoked_profile_leaves_the_count` in `tests/issuer/test_counts.py` shows that as an expected failure.

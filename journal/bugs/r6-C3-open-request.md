@@ -11,6 +11,6 @@ but not yet published. A revocation's own request is exempt from the cancellatio
 **Rejected.** Cancelling every transfer when a lease ends would cut all downloads and uploads in a long failover. So a cut-off aggregator, which has not heard of the revocation,
 finishes a transfer that it had admitted. Nodes' open requests are not cancelled either.
 
-**Tests.** `tests/revocations/test_open_requests.py`. The script passes.
+**Tests.** `tests/revocations/test_open_requests.py`, whose last test shows both limits as expected failures. The script passes.
 
 **Cost.** One timeout scope per request, and one pass over the open requests per new chunk. Neither was measured.

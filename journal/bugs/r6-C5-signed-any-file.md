@@ -11,5 +11,5 @@ and outlasts the request, which the command repeats. A file with a signature of 
 
 **Tests.** `tests/operations/test_signatures.py`. `test_gguf_jobs.py` expected "tensors are NOT checked" for a new export, and now expects the opposite. The script passes.
 
-**Cost.** A GGUF export is computed twice, and needs space for the file and the delta in the leader's `TMPDIR`. The load on a leader was not measured with a large model.
+**Cost.** A GGUF export is computed twice, and needs space for the file and the delta in the leader's `TMPDIR`. [A later fix](r6-new-rebuild-in-the-leader.md) removed that need, and measured the load.
 The command's machine must compute the same bytes, for a delta also with its zlib, or the export is refused. Two platforms were not compared. A command of 0.5.0 can no longer export with `--type` or `--delta`.

@@ -10,6 +10,6 @@ The key holders' leader logs each revocation with its actor, with the message `a
 **Open.** The key holders store no audit log, so `cluster audit-log` lacks their revocations, and the script still fails on that half. `end-job` and `merge` record no actor.
 A stored log has to survive `key-holder merge`, and was not attempted.
 
-**Tests.** `tests/operations/test_audit_log.py`, whose last test is expected to fail.
+**Tests.** `tests/operations/test_audit_log.py`, whose expected failures show the revocation and `end-job`.
 
 **Cost.** A token's first export or `eval` of a version needs a commit.
