@@ -49,7 +49,6 @@ def test_export_that_was_interrupted_between_its_two_renames_can_be_repeated(tmp
     assert read_files(tmp_path) == {"a.gguf": b"second", "a.gguf.provenance.json": b"second"}
 
 
-@pytest.mark.xfail(strict=True, reason="the lock has no timeout")
 @pytest.mark.timeout(30)
 def test_export_ends_although_another_program_holds_a_lock_of_the_directory(tmp_path):
     with wait_for_directory_lock(tmp_path):

@@ -28,7 +28,7 @@ from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputEr
 from fedlap.protocol.statistics import Gain
 from fedlap.storage.blobs import BlobStore, compute_file_digest
 from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
-from fedlap.storage.locks import wait_for_directory_lock
+from fedlap.storage.locks import lock_output_directory
 from fedlap.storage.scratch import open_scratch_directory
 
 MIN_KEPT_SHARE = 0.95
@@ -65,7 +65,7 @@ def _stage_file(output_path: Path) -> Iterator[Path]:
             path: output_path,
         }
         sync_files(sources := [source for source in targets if source.exists()])
-        with wait_for_directory_lock(output_path.parent):
+        with lock_output_directory(output_path.parent):
             _require_new_file(output_path)
             for source in sources:
                 source.replace(targets[source])
