@@ -15,12 +15,17 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.privacy.bounds import compute_cost_limits
 from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.api.planning_inputs import fetch_policy
-from fedlap.coordinator.state.service_state import JobRecord
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState, interrupt_job
+from fedlap.coordinator.upgrade import complete_job_records
+from fedlap.key_holder.state import JobKeyRecord
+from fedlap.operations.backups.damaged_jobs import remove_damaged_blobs
 from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
@@ -128,6 +133,7 @@ class History(Planner):
             submitted_unix_seconds=len(self.jobs),
             started_unix_seconds=len(self.jobs),
             descriptor_digest=compute_digest(encode_message(job)),
+            cost_limits=job.guarantee and compute_cost_limits(job.guarantee),
             origin_entry_digests=reply.costs.origin_entry_digests or (),
             manifest_digests=BlobLog([job_id]),
             permanent_blobs=BlobLog([]),
@@ -184,6 +190,35 @@ class History(Planner):
         await self.enrol_clients(2)
         for job in self.list_jobs(has_ended=False):
             await self.end_job(job)
+
+    async def roll_back_key_holders(self, snapshot):
+        """The leader deletes the keys of the ended jobs again, and the operator cancels the others."""
+        await self.holders.roll_back(snapshot.copy())
+        keys = (job.envelope_key for job in self.holders.leader.store.state.jobs.values())
+        await self.holders.leader.end_jobs(api.EndRequest(tuple(keys)))
+        for job in self.list_jobs(has_ended=False):
+            await self.end_job(job)
+
+    def restore_state(self, state, damaged_blobs=frozenset()):
+        """The coordinators return on a backup of `state`."""
+        for job in state.list_unended_jobs(item.job_id for item in state.jobs):
+            state = state.replace_job(interrupt_job(job))
+        entry = AuditEntry(0.0, Actor("host", "operator"), "restore", "coordinator-1")
+        state = replace(state, audit_log=state.audit_log.append(entry))
+        self.store.state, _ = remove_damaged_blobs(state, damaged_blobs, None)
+
+    @contextlib.asynccontextmanager
+    async def run_release_0_5_0(self):
+        """The jobs of the block leave no id or limits in the ledger, and then the coordinators upgrade."""
+        create_entry = JobKeyRecord.create_end_entry
+        with mock.patch.object(
+            JobKeyRecord, "create_end_entry", lambda job: replace(create_entry(job), job_id="", limits=None)
+        ):
+            yield
+        state = self.store.state
+        jobs = tuple(replace(job, source_versions=None, cost_limits=None) for job in state.jobs)
+        state = ServiceState(jobs=jobs, ended_job_ids=state.ended_job_ids, audit_log=state.audit_log)
+        self.store.state = await complete_job_records(state, self.blobs)
 
     async def merge_directory(self, directory):
         await merge_history(self.holders, directory)

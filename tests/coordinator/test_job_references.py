@@ -14,7 +14,7 @@ from fedlap.protocol.errors import ConflictError, UnavailableError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission
 from fedlap.runtime.config import update_node_settings
-from tests.coordinator.fleet import run_servers, wait_for_phase
+from tests.coordinator.fleet import run_servers, wait_for_phase, wait_for_status
 from tests.coordinator.test_evaluation_jobs import run_command, run_fleet
 from tests.coordinator.test_retention import SPEC, continue_job, list_job_ids
 from tests.support.trainer import submit_tiny_job
@@ -119,6 +119,17 @@ async def test_an_origin_without_a_version_is_its_last_version(tmp_path):
         result = await run_command(tmp_path, "job", "submit", path, "--from", "first")
         assert origin in result.stderr
         assert origin in (await run_command(tmp_path, "job", "status", result.stdout.strip())).stdout
+
+
+async def test_a_reference_without_a_version_repeats_only_a_submission_of_the_last_version(tmp_path):
+    path, spec = write_job_file(tmp_path), JobSpec(rounds=10_000, clients_per_round=2, local_steps=2)
+    async with run_fleet(tmp_path, ["de", "de"], spec) as operator:
+        await wait_for_status(operator, "first", lambda status: status.latest_version > 0)
+        await submit_job_file(operator, path, "first@0", idempotency_key="key")
+        for action in ("pause", "cancel"):
+            await operator.control_job("first", action)
+            with pytest.raises(ConflictError, match="belongs to job"):
+                await submit_job_file(operator, path, "first", idempotency_key="key")
 
 
 async def test_a_repetition_returns_its_job_after_the_origin_has_expired(tmp_path):

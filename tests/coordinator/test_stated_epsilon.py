@@ -2,7 +2,7 @@
 
 import contextlib
 import random
-from datetime import date
+from datetime import UTC, date, datetime
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +12,13 @@ from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.key_holder import maintenance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
-from tests.coordinator.statement_history import ROUND_COUNT, create_monthly_policy, run_history
+from tests.coordinator.statement_history import (
+    ROUND_COUNT,
+    compute_max_cost,
+    create_monthly_policy,
+    is_private,
+    run_history,
+)
 
 TOTAL_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon=8.0)
 OPEN_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf", allow_plain_updates=True)
@@ -42,7 +48,7 @@ async def change_policy(history, generator):
     await history.set_policy(OPEN_POLICY if generator.random() < 0.1 else policy)
 
 
-async def submit_job(history, generator):
+async def submit_job(history, generator, is_started=True):
     policy, settings = history.holders.policy, {"fleet_size": generator.choice([2, 4])}
     if policy.budget_period:
         names = {"month": [f"2027-0{month}" for month in range(1, 5)], "quarter": ["2027-Q1", "2027-Q2"]}
@@ -57,6 +63,8 @@ async def submit_job(history, generator):
         origin, settings = None, settings | {"kind": "evaluation", "rounds": 1, "overlap": False}
     with contextlib.suppress(InvalidInputError):  # Too little budget is left.
         job = await history.submit_job(origin, generator.random() < 0.1, **settings)
+        if not is_started:
+            return
         await history.run_rounds(job, choose_clients(generator), generator.choice([0, 2, *3 * [ROUND_COUNT]]))
         if generator.random() < 0.7:
             await history.end_job(job)
@@ -108,6 +116,106 @@ async def test_no_cost_exceeds_a_statement_in_random_histories(tmp_path, first_s
                 await apply_random_step(history, generator)
                 tight_kinds |= await history.check_statements()
     assert tight_kinds == {"job", "continuation", "cumulative", "budget show"}
+
+
+@pytest.mark.parametrize("lost_party", ["coordinators", "key holders"])
+@pytest.mark.parametrize("first_seed", [0, 10])
+async def test_no_cost_exceeds_a_statement_after_random_restores_and_expiries(
+    tmp_path, first_seed, lost_party
+):
+    """Either party returns on old copies, and a coordinators' backup can have a damaged blob."""
+    tight_kinds = set()
+    for seed in range(first_seed, first_seed + 10):
+        generator, copies = random.Random(seed), []
+        async with run_history(MONTHLY_POLICY, tmp_path / str(seed)) as history:
+            for _ in range(8):
+                copies.append((history.store.state, history.holders.record.copy()))
+                if generator.random() < 0.1:
+                    await history.set_policy(OPEN_POLICY)
+                    await history.run_job(secure_aggregation=False)
+                    await history.set_policy(MONTHLY_POLICY)
+                else:
+                    await submit_job(history, generator, is_started=False)
+                    copies.append((history.store.state, history.holders.record.copy()))
+                for job in history.list_jobs(has_ended=False):
+                    await history.run_rounds(job)
+                    await history.end_job(job)
+                for job in history.list_jobs(has_ended=True)[:: generator.choice([1, 3])]:
+                    history.expire_job(job)
+                state, snapshot = generator.choice(copies[-3:])
+                if (is_lost := generator.random() < 0.4) and lost_party == "coordinators":
+                    digests = [
+                        key for job in state.jobs for key in (job.descriptor_digest, *job.manifest_digests)
+                    ]
+                    history.restore_state(state, {generator.choice([*digests, *len(digests) * [""], ""])})
+                elif is_lost:
+                    await history.roll_back_key_holders(snapshot)
+                tight_kinds |= await history.check_statements()
+    assert tight_kinds >= {"cumulative", "budget show"}
+
+
+async def test_no_cumulative_bound_follows_a_plain_job_that_a_restore_has_dropped(tmp_path):
+    async with run_history(OPEN_POLICY, tmp_path) as history:
+        backup = history.store.state
+        await history.run_job(secure_aggregation=False)
+        history.restore_state(backup)
+        await history.set_policy(MONTHLY_POLICY)
+        job = await history.run_job(periods=("undated",))
+        assert "No bound over all periods is known" in describe_privacy(job.descriptor)
+        assert (await fetch_budgets(history)).cumulative_epsilon is None
+
+
+@pytest.mark.parametrize("loss", ["expiry", "damaged descriptor", "damaged manifest"])
+async def test_cumulative_bound_covers_a_job_whose_rounds_both_parties_have_dropped(tmp_path, loss):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        job, snapshot = await history.submit_job(periods=JANUARY), history.holders.record.copy()
+        await history.run_rounds(job)
+        await history.end_job(job)
+        (record,) = history.store.state.jobs
+        if loss == "expiry":
+            history.expire_job(job)
+        else:
+            digest = record.descriptor_digest if loss == "damaged descriptor" else record.manifest_digests[1]
+            history.restore_state(history.store.state, {digest})
+        assert (await fetch_budgets(history)).cumulative_epsilon == 8.0
+        await history.roll_back_key_holders(snapshot)
+        await history.run_job(periods=FEBRUARY, privacy_epsilon=1.0)
+        assert ("budget show" in await history.check_statements()) == (loss == "expiry")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_cumulative_bound_outlasts_a_job_of_0_5_0_unless_that_record_was_restored(
+    tmp_path, is_restored
+):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        async with history.run_release_0_5_0():
+            job = await history.run_job(periods=JANUARY, is_release_0_5_0=True)
+            if is_restored:
+                history.restore_state(history.store.state)
+        history.expire_job(job)
+        job = await history.run_job(periods=FEBRUARY)
+    expected = "No bound over all periods is known" if is_restored else "epsilon is at most 12.2."
+    assert expected in describe_privacy(job.descriptor)
+
+
+@pytest.mark.parametrize(
+    "is_detectable",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no party has the job"),
+        ),
+    ],
+)
+async def test_no_bound_omits_a_job_that_a_restore_and_the_key_holders_have_lost(tmp_path, is_detectable):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        await history.run_job(periods=JANUARY, privacy_epsilon=1.0)
+        backup, snapshot = history.store.state, history.holders.record.copy()
+        await history.run_job(periods=FEBRUARY)
+        history.restore_state(backup)
+        await (history.restart_empty() if is_detectable else history.roll_back_key_holders(snapshot))
+        await history.check_statements()
 
 
 @pytest.mark.parametrize("periods", [(), ("2027-Q1",)])
@@ -179,3 +287,22 @@ async def test_slow_clock_of_the_policy_s_author_gives_no_chat_a_second_budget(t
             await history.submit_job(periods=FEBRUARY)
         assert await history.run_rounds(await history.submit_job(periods=FEBRUARY, fleet_size=4)) == 0
         assert await history.run_rounds(await history.submit_job(periods=("2027-03",))) == ROUND_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no party has the day of the chats that it read"
+)
+@pytest.mark.parametrize("cause", ["fast clock of a wiped client", "release 0.5.0"])
+async def test_chats_after_every_recorded_day_get_no_second_budget(tmp_path, monkeypatch, cause):
+    async with run_history(TOTAL_POLICY, tmp_path) as history:
+        if cause == "release 0.5.0":
+            monkeypatch.setattr("fedlap.key_holder.store.compute_budget_start", lambda _: None)
+        else:
+            history.holders.get_time = lambda: datetime(2027, 1, 15, tzinfo=UTC).timestamp()
+            await history.holders.restart()
+        history.month = 2
+        jobs = [await history.run_job()]
+        await history.set_policy(MONTHLY_POLICY)
+        with contextlib.suppress(InvalidInputError):
+            jobs.append(await history.run_job(periods=FEBRUARY))
+    assert is_private(compute_max_cost(jobs, {2}), 8.0, 1e-6)

@@ -85,3 +85,26 @@ def test_no_version_is_sealed_while_a_lost_aggregator_holds_all_its_updates_but_
     monkeypatch.setattr(sealer, "assign_contributions", record_counts)
     assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
     assert held_counts == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="a new leader does not know which updates a lost aggregator holds")
+def test_a_new_leader_seals_no_version_while_a_lost_aggregator_holds_all_its_updates_but_one(
+    states, monkeypatch
+):
+    held_counts, assign_contributions = [], sealer.assign_contributions
+
+    def record_counts(selection, replies):
+        held_counts.append(count_updates(states["aggregator-1"]))
+        return assign_contributions(selection, replies)
+
+    async def run_schedule(cluster):
+        holder = await hold_two_updates(cluster, states)
+        async with faults.isolate(cluster, holder):
+            for host in cluster.list_hosts("coordinator"):
+                async with faults.kill(cluster, host):
+                    pass
+            await cluster.wait_for_version(1)
+
+    monkeypatch.setattr(sealer, "assign_contributions", record_counts)
+    assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+    assert held_counts == [0]

@@ -1,6 +1,7 @@
 """`key-holder merge` tells a branch from an uncommitted release, and notices the progress of any job."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedlap.protocol.privacy import DEMO_POLICY
 from fedlap.replication.messages import Term
@@ -50,4 +51,17 @@ async def test_job_without_noise_loses_its_key_if_the_merged_directory_has_run_i
         await merge_history(holders, tmp_path / "same")
         assert holders.leader.store.state.jobs
         assert await merge_history(holders, tmp_path / "later") == (1, 0)
+        assert not holders.leader.store.state.jobs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.5.0 kept nothing of such a job")
+async def test_job_without_noise_loses_its_key_if_the_merged_directory_has_ended_it_in_0_5_0(tmp_path):
+    async with run_key_holders(DEMO_POLICY) as holders:
+        await run_round(holders, 1)
+        snapshot = holders.record.copy()
+        await run_round(holders, 2)
+        await holders.leader.store.write_state(replace(holders.leader.store.state, jobs={}))
+        save_history(holders, tmp_path)
+        await holders.roll_back(snapshot)
+        await merge_history(holders, tmp_path)
         assert not holders.leader.store.state.jobs

@@ -5,6 +5,7 @@ import secrets
 
 from msgspec.structs import replace
 
+from fedlap.aggregation.privacy.bounds import compute_cost_limits
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import (
@@ -24,7 +25,7 @@ _CONTROLLER = (
 
 
 async def complete_job_records(state: ServiceState, blobs: LocalBlobs) -> ServiceState:
-    """Derive source_versions and is_interrupted, which releases until 0.5.0 did not record.
+    """Derive source_versions, is_interrupted and the jobs' evidence, which releases until 0.5.0 lacked.
 
     Also replace their privacy statements, which can have bounds that nothing enforced.
     The result follows from durable data alone, so it needs no record of its own.
@@ -48,7 +49,14 @@ async def complete_job_records(state: ServiceState, blobs: LocalBlobs) -> Servic
         is_released = job.job_id in released_ids or job.job_id in continued_ids
         return replace(job, is_interrupted=has_no_subject and not is_released)
 
-    return replace(state, jobs=tuple(map(mark_interruption, jobs)))
+    completed_jobs = (job for job in jobs if job.job_id in old_ids and job.source_versions is not None)
+    evidence = (job.create_evidence() for job in completed_jobs if job.has_ended)
+    return replace(
+        state,
+        jobs=tuple(map(mark_interruption, jobs)),
+        ended_job_evidence=state.ended_job_evidence.append(*evidence),
+        has_unrecorded_jobs=state.has_restore(),
+    )
 
 
 async def _load_source_versions(job: JobRecord, blobs: LocalBlobs) -> JobRecord:
@@ -56,7 +64,10 @@ async def _load_source_versions(job: JobRecord, blobs: LocalBlobs) -> JobRecord:
     with contextlib.suppress(FedlapError):
         descriptor = await blobs.load_descriptor(job)
         return replace(
-            job, source_versions=list_source_versions(descriptor), privacy=describe_privacy(descriptor)
+            job,
+            source_versions=list_source_versions(descriptor),
+            privacy=describe_privacy(descriptor),
+            cost_limits=compute_cost_limits(descriptor.guarantee) if descriptor.guarantee else None,
         )
     return job
 

@@ -4,6 +4,7 @@ Changes are staged one at a time, and one replicated write flushes all that were
 one. So calls that change the state must not overlap, and a reply that depends on it must follow a flush.
 """
 
+import math
 import secrets
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -17,6 +18,7 @@ from fedlap.failpoints import reach_step
 from fedlap.key_holder.budgets import Budgets
 from fedlap.key_holder.cost_ledger import CostLedger, EntryBatch, create_batch
 from fedlap.key_holder.ledger import CheckedEnvelope, RoundLedger, list_masks
+from fedlap.key_holder.ledger_entries import RoundKey
 from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.migration import convert_costs
 from fedlap.key_holder.revocations import Revocations
@@ -25,7 +27,7 @@ from fedlap.key_holder.state import FORMAT_VERSION, JobKeyRecord, KeyHolderState
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
-from fedlap.protocol.ledger_messages import LedgerEntry, compute_selection_digest
+from fedlap.protocol.ledger_messages import PLAIN_UPDATES_DIGEST, LedgerEntry, compute_selection_digest
 from fedlap.protocol.log import Log
 from fedlap.protocol.periods import compute_budget_start
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
@@ -70,6 +72,7 @@ class KeyHolderStore:
         self._cache = cache
         self._revocations = revocations
         self._total_epsilon = policy.total_epsilon
+        self._permits_plain_jobs = policy.allow_plain_updates and policy.total_epsilon == math.inf
         self._get_confirmed_time = get_confirmed_time
         self._terms = terms
         self._ledgers: dict[bytes, RoundLedger] = {}
@@ -93,6 +96,11 @@ class KeyHolderStore:
             await self.write_state(replace(state, format_version=FORMAT_VERSION, cost_ledger=root))
         await self.cost_ledger.load_root(self.state.cost_ledger)
         await self._revocations.load_log(self.state.revocation_log)
+        if self._permits_plain_jobs and PLAIN_UPDATES_DIGEST not in self.cost_ledger.entry_set.jobs:
+            # This precedes every reply with the policy, so no coordinators' loss can hide a plain job.
+            entry = RoundKey("", PLAIN_UPDATES_DIGEST, 0).create_entry("job", PLAIN_UPDATES_DIGEST)
+            root = await self.cost_ledger.write_union(create_batch([(entry, {})]))
+            await self.write_state(replace(self.state, cost_ledger=root))
 
     async def write_state(self, state: KeyHolderState) -> None:
         """A write that fails or is cancelled ends the term."""

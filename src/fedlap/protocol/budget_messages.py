@@ -37,7 +37,7 @@ class Budgets(msgspec.Struct, frozen=True):
         if self.cumulative_epsilon:
             text += f" Over all jobs so far, a client's epsilon is at most {self.cumulative_epsilon:.2f}."
         elif self.budget_period and self.cumulative_epsilon is None:
-            text += " No bound over all jobs is known: one had no noise, or its record is lost."
+            text += " No bound over all jobs is known: one may have had no noise, or its record is lost."
         return text
 
     def create_table(self) -> list[list[str]]:

@@ -22,6 +22,8 @@ COST_TOLERANCE = 1e-9
 """Relative. The rounding of a sum of costs depends on their order."""
 MAX_COVERAGE_CLIENT_COUNT = 4096
 MAX_MERGE_ENTRY_COUNT = 8192
+PLAIN_UPDATES_DIGEST = "plain-updates"
+"""The descriptor_digest of one entry that stands for all plain jobs, which the key holders never see."""
 
 EntryKind = Literal["release", "unreleased", "total", "job"]
 _Name = Annotated[str, msgspec.Meta(max_length=64)]

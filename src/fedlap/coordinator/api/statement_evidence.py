@@ -1,23 +1,20 @@
 """The evidence for a privacy statement about several jobs: the key holders' records, and the leader's.
 
-The key holders have the masked jobs, also of other clusters and after their expiry. Only the leader has the
-plain jobs, and those whose costs the key holders have lost.
+The key holders have the masked jobs, also of other clusters, and whether they have ever permitted plain ones.
+The leader has its own jobs, also after their expiry, which show what the key holders have lost.
 """
 
 import math
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_max_cost
-from fedlap.aggregation.privacy.bounds import (
-    compute_cost_limits,
-    compute_cumulative_cost,
-    count_earlier_budgets,
-)
+from fedlap.aggregation.privacy.bounds import compute_cumulative_cost, count_earlier_budgets
 from fedlap.coordinator.leader import Leader
-from fedlap.coordinator.state.service_state import JobRecord
+from fedlap.coordinator.state.service_state import JobEvidence, ServiceState
 from fedlap.protocol.key_holder_messages import FleetCosts
-from fedlap.protocol.ledger_messages import CostLimits, RecordedJob
+from fedlap.protocol.ledger_messages import PLAIN_UPDATES_DIGEST, CostLimits, RecordedJob
 from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import PrivacyPolicy
 
@@ -45,35 +42,42 @@ async def add_statement_evidence(
     )
     if policy.budget_period is None:
         return costs
-    known_ids = {job.job_id for job in recorded.values()} | {job.job_id for job in state.jobs}
-    if not known_ids.issuperset(state.ended_job_ids):
-        return replace(costs, max_cumulative_cost=None)
-    for job in state.jobs:
-        if _lacks_evidence(job, record := recorded.get(job.descriptor_digest)):
-            recorded[job.descriptor_digest] = await _create_separate_record(leader, job, record)
-    jobs = list(recorded.values())
+    return replace(costs, max_cumulative_cost=_bound_cumulative_cost(state, recorded, policy, periods))
+
+
+def _bound_cumulative_cost(
+    state: ServiceState, recorded: Mapping[str, RecordedJob], policy: PrivacyPolicy, periods: Periods
+) -> float | None:
+    """Return a bound over all jobs and a new one with `periods`, or None if a job may be missing."""
+    evidence = {job.job_id: job.create_evidence() for job in state.jobs}
+    evidence |= {item.job_id: item for item in state.ended_job_evidence}
+    if (
+        PLAIN_UPDATES_DIGEST in recorded
+        or state.has_unrecorded_jobs
+        or set(state.ended_job_ids) - evidence.keys()
+    ):
+        return None
+    jobs = dict(recorded)
+    for item in evidence.values():
+        record = recorded.get(item.descriptor_digest)
+        is_lost = record.released_round < item.latest_version if record else item.may_have_run
+        # Only the key holders know the jobs that a restore has dropped, and may have lost those too.
+        if is_lost and state.has_restore():
+            return None
+        if is_lost or (record and record.limits is None and not record.is_unused):
+            jobs[item.descriptor_digest] = _create_separate_record(item, record)
     if periods:
         limits = CostLimits(max_cost := compute_max_cost(policy.total_epsilon), max_cost)
-        jobs.append(
-            RecordedJob(descriptor_digest="", account="", periods=periods, limits=limits, has_key=True)
-        )
-    return replace(costs, max_cumulative_cost=compute_cumulative_cost(jobs))
+        jobs[""] = RecordedJob(descriptor_digest="", account="", periods=periods, limits=limits, has_key=True)
+    return compute_cumulative_cost(jobs.values())
 
 
-def _lacks_evidence(job: JobRecord, record: RecordedJob | None) -> bool:
-    """Return whether the key holders' `record` omits the limits of `job`, or any round that it has run."""
-    if record is None:
-        return not job.has_ended or job.latest_version > 0 or job.started_unix_seconds is not None
-    return record.released_round < job.latest_version or (record.limits is None and not record.is_unused)
-
-
-async def _create_separate_record(leader: Leader, job: JobRecord, record: RecordedJob | None) -> RecordedJob:
+def _create_separate_record(job: JobEvidence, record: RecordedJob | None) -> RecordedJob:
     """Return a record by which `job` shares no budget. Wherever it ran, its own epsilon was enforced."""
-    guarantee = next((item.guarantee for _, item in await leader.blobs.load_descriptors([job])), None)
     return RecordedJob(
         descriptor_digest=job.descriptor_digest,
         account="",
-        limits=compute_cost_limits(guarantee) if guarantee else None,
+        limits=job.cost_limits,
         branch_count=max(record.branch_count if record else 0, 1),
         is_merged=True,
     )

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.eligible_clients import require_eligible_clients
+from fedlap.aggregation.privacy.bounds import compute_cost_limits
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
@@ -26,6 +27,7 @@ from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS
 from fedlap.coordinator.state.service_state import (
     JobRecord,
+    ServiceState,
     add_job,
     list_source_versions,
     require_queue_slot,
@@ -38,7 +40,7 @@ from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundErr
 from fedlap.protocol.job import JobDescriptor, create_descriptor
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
-from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, list_blob_sizes
+from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, VersionReference, list_blob_sizes
 from fedlap.replication.storage.pin_scope import hold_pins
 
 
@@ -179,7 +181,7 @@ class Submission:
         after_jobs = state.list_unended_jobs(filter(None, [message.after_job_id]))
         if (
             origin_id != (origin.job_id if origin else "")
-            or (origin is not None and origin.version not in (None, int(version)))
+            or (origin is not None and not _names_version(state, origin, int(version)))
             # Releases until 0.5.0 recorded only awaited_job_ids.
             or existing.after_job_id not in (None, message.after_job_id)
             or any(job.job_id not in existing.awaited_job_ids for job in after_jobs)
@@ -263,6 +265,7 @@ class Submission:
                 privacy=describe_privacy(descriptor),
                 descriptor_digest=descriptor_digest,
                 origin_entry_digests=entry_digests,
+                cost_limits=compute_cost_limits(descriptor.guarantee) if descriptor.guarantee else None,
                 manifest_digests=BlobLog([await blobs.write_blob(encode_message(manifest))]),
                 permanent_blobs=BlobLog([descriptor_digest, *dict(list_blob_sizes(model)), *baseline_blocks]),
             )
@@ -271,6 +274,20 @@ class Submission:
                 lambda state: add_job(state, job, retention.job_count, retention.list_named_ids()), actor
             )
             retention.unreported_ids.pop(actor.subject, None)
+
+
+def _names_version(state: ServiceState, reference: VersionReference, version: int) -> bool:
+    """A `reference` without a version names its job's last one, unless nothing records that any more."""
+    if reference.version is not None:
+        return reference.version == version
+    job = state.find_job(reference.job_id)
+    # A damaged backup can lower the last version.
+    versions = [
+        item.latest_version
+        for item in (job, *state.ended_job_evidence)
+        if item and item.job_id == reference.job_id
+    ]
+    return (job is None or job.has_ended) and version in (versions or [version])
 
 
 def _check_layout(model: ImportedModel) -> None:

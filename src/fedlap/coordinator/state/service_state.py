@@ -9,6 +9,7 @@ from fedlap.protocol.accountability import AuditEntry
 from fedlap.protocol.cdn import CdnSettings
 from fedlap.protocol.errors import ConflictError, NotFoundError
 from fedlap.protocol.job import JobDescriptor, JobSpec
+from fedlap.protocol.ledger_messages import CostLimits
 from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.manifest import Change
 from fedlap.protocol.operator_messages import JobPhase, RoundSummary
@@ -56,6 +57,16 @@ class CommandOutcome(msgspec.Struct, frozen=True, array_like=True):
     is_target_missing: bool = False
 
 
+class JobEvidence(msgspec.Struct, frozen=True, array_like=True):
+    """What a cumulative privacy statement needs of a job."""
+
+    job_id: str
+    descriptor_digest: str
+    latest_version: int
+    may_have_run: bool
+    cost_limits: CostLimits | None
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     spec: JobSpec
@@ -85,6 +96,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     descriptor_digest: str
     origin_entry_digests: tuple[str, ...] = ()
     """The entries of the key holders' ledger that cover the jobs which it continues. Those may expire."""
+    cost_limits: CostLimits | None = None
+    """Of the descriptor's guarantee. See upgrade.complete_job_records."""
     manifest_digests: BlobLog
     permanent_blobs: BlobLog
     """Descriptor, assets, version 0's blocks, patches and contributor lists."""
@@ -133,6 +146,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Return the ids of the other jobs that its submission names."""
         return [*self.list_source_ids(), *filter(None, [self.after_job_id])]
 
+    def create_evidence(self) -> JobEvidence:
+        may_have_run = not self.has_ended or self.latest_version > 0 or self.started_unix_seconds is not None
+        return JobEvidence(
+            self.job_id, self.descriptor_digest, self.latest_version, may_have_run, self.cost_limits
+        )
+
     def get_accepted_version(self) -> int:
         """The divergence check ignores the rounds up to this version."""
         return self.resumed_version if self.accepted_version is None else self.accepted_version
@@ -162,6 +181,10 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """In submission order."""
     ended_job_ids: Log[str] = msgspec.field(default_factory=Log)
     """Every job that has ended, including the expired ones."""
+    ended_job_evidence: Log[JobEvidence] = msgspec.field(default_factory=Log)
+    """From each job's end, so neither expiry nor a damaged backup changes it. A job's last entry applies."""
+    has_unrecorded_jobs: bool = False
+    """A record of 0.5.0 or earlier was restored. No party may know the jobs that followed its backup."""
     revocations: Log[str] = msgspec.field(default_factory=Log)
     draining_node_ids: tuple[str, ...] = ()
     cdn: CdnSettings | None = None
@@ -189,6 +212,9 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
             raise NotFoundError(f"no job has the id {job_id!r}")
         return job
 
+    def has_restore(self) -> bool:
+        return any(entry.action == "restore" for entry in self.audit_log)
+
     def list_running_ids(self) -> list[str]:
         return [job.job_id for job in self.jobs if job.phase == "running"]
 
@@ -214,7 +240,12 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
         # A continuation that was still queued may precede its origin's later versions.
         released_id = job.origin_id if previous.is_started else None
         jobs = tuple(replace(old, is_interrupted=False) if old.job_id == released_id else old for old in jobs)
-        return replace(self, jobs=jobs, ended_job_ids=self.ended_job_ids.append(job.job_id))
+        return replace(
+            self,
+            jobs=jobs,
+            ended_job_ids=self.ended_job_ids.append(job.job_id),
+            ended_job_evidence=self.ended_job_evidence.append(job.create_evidence()),
+        )
 
 
 def list_source_versions(descriptor: JobDescriptor) -> tuple[str, ...]:
