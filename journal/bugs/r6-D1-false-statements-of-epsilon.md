@@ -30,4 +30,4 @@ In 300 more seeds no statement was exceeded, but one run met a compaction, whose
 
 **Cost.** A raised total limit no longer lets a waiting job with periods go on: continue it with `--from`. After a merge the bound is looser.
 A plan makes one more request, whose reply lists every job. The guarantee has two new optional fields, and no stored descriptor changes.
-A plain job is known only to its coordinators, so the bound misses one that a restore has dropped, or that another cluster ran.
+Testers then broke the bound with [a restore](r6-new-restore-hides-plain-job.md) and with [an expiry](r6-new-expiry-deletes-evidence.md).
