@@ -167,6 +167,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Why each limit of the guarantees has no fix](limits-without-a-fix.md) |
 |  | [The promises that 0.4.0 states more weakly](changed-promises.md) |
 |  | [What the fixes of 0.4.0 cost together](cost-of-fixes.md) |
+|  | [What the fixes after 0.5.0 cost together](cost-of-fixes-after-0.5.0.md) |
 | Operator's tools | [Repeated submissions, late commands and unfinished exports](operator-requests.md) |
 |  | [The environment's conventions, and interrupted commands](environment.md) |
 |  | [Kernels that are compiled at installation](precompiled-kernels.md) |

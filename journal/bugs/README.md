@@ -346,9 +346,11 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [E3: a plan took missing data for none](r6-E3-missing-data-in-plans.md)
 - [F1: an evaluation's mean or interval was wrong](r6-F1-evaluation-mean-and-interval.md)
 - [F2: the self-pause missed rises silently, stated a false threshold, and miscounted](r6-F2-self-pause.md)
+- [F3: `eval --held-out` did not compute a job's gain, and an export overstated what it keeps (with K11)](r6-F3-held-out-gain.md)
 - [F4: `eval` and Jinja tokenised unlike the compiled template, and no small client could train a Qwen2 GGUF file](r6-F4-two-tokenizers.md)
 - [F5: a GGUF file was trained on other tokens, prompts or logits than llama.cpp uses](r6-F5-gguf-unlike-llama-cpp.md)
 - [F6: excluded text and escaped special tokens were trained, and a zero-filled first record hid all chats](r6-F6-excluded-text-and-escapes.md)
+- [F7: a rehearsal trained on a wrong model, and ignored keys of the job](r6-F7-rehearsal.md)
 - [G1: a withdrawal just before round 1 crashed the job's runner](r6-G1-withdrawal-before-round-one.md)
 - [G2: a job that could not commit starved the others, and jobs passed clients back and forth](r6-G2-stalled-job-keeps-clients.md)
 - [G3: a download that moved was taken for a stall](r6-G3-download-progress.md)
@@ -384,25 +386,39 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [K19: an export without its provenance file passed as a pretrained model](r6-K19-export-without-provenance.md)
 - [K30: a job of few local steps diverged for all its rounds](r6-K30-few-local-steps.md)
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
+- [new: a client that stopped during a PyTorch call ended with SIGABRT](r6-new-abort-at-exit.md)
 - [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
 - [New: cancelling the middle job of a chain admitted two jobs on one budget](r6-new-chain-releases-reservation.md)
 - [new: after a suspension, a client's charge showed whether it had chats](r6-new-charge-depends-on-load.md)
+- [new: a clock that was ahead once charges a job to later periods for good](r6-new-clock-jump-charges-later-periods.md)
 - [new: one flipped bit in a cache kept clients with short tasks from ever getting the model](r6-new-corrupt-cache-and-short-tasks.md)
 - [new: one flipped bit in issued_profile.json ended a client at every start](r6-new-corrupt-issued-profile.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
 - [new: the signing certificate expired without an alert, and exports then failed `verify`](r6-new-expired-signing-certificate.md)
+- [New: an expiry deleted the evidence for the cumulative epsilon](r6-new-expiry-deletes-evidence.md)
+- [new: with full disks, an export failed and left the cluster without a leader](r6-new-export-from-full-disks.md)
 - [An export under `flock DIRECTORY` hung](r6-new-export-hangs-under-flock.md)
+- [new: a failed `issuer revoke` hid a lost revocation of 0.5.0](r6-new-failed-revocation-hid-a-loss.md)
 - [`clients_failing` divided by the whole fleet](r6-new-failing-share.md)
 - [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
+- [new: another `--id-field` readmitted a device that `revoked.txt` did not list](r6-new-id-field-change.md)
+- [new: the JavaScript client erased a charge at a change of job](r6-new-javascript-ledger-copies.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
 - [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
 - [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
+- [new: after the move to a new cluster, its own operator.toml was revoked](r6-new-move-refused-the-operator.md)
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
+- [new: the printed step for the other party refused a file of MAC addresses](r6-new-other-party-file.md)
 - [A partial restore replaced an intact replica or backup](r6-new-partial-restore-deletes-intact-copy.md)
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
 - [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
+- [new: the rebuild of a GGUF export filled the leader's disk and memory](r6-new-rebuild-in-the-leader.md)
+- [New: an idempotent `--from JOB` returned a continuation of an earlier version](r6-new-repetition-returns-earlier-version.md)
+- [New: after a restore, a signed export stated epsilon 8.2 where it was infinite](r6-new-restore-hides-plain-job.md)
 - [New: a paused job could not be resumed because of a job that awaited it](r6-new-resumption-refused-for-successor.md)
+- [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
 - [new: a seeded GGUF file on a disconnected file system ended the client](r6-new-unreachable-seed.md)
+- [new: a blob of the wrong size showed whether a trainer hung](r6-new-wrong-size-shows-hang.md)
