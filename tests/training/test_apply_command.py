@@ -27,7 +27,6 @@ async def export_delta(cluster):
     Path("ca.pem").write_text(cluster.create_profile("viewer", "viewer").ca_certificate)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the summary imports Rich")
 async def test_small_installation_applies_and_verifies_a_delta(cluster, tmp_path_factory):
     await export_delta(cluster)
     command = create_small_client_command(tmp_path_factory, PROGRAM)
@@ -38,7 +37,6 @@ async def test_small_installation_applies_and_verifies_a_delta(cluster, tmp_path
         assert "(trusted)" in result.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="apply has no --received")
 async def test_delta_of_an_expired_signer_is_applied_with_the_date_of_its_receipt(cluster, monkeypatch):
     await export_delta(cluster)
     today, later_unix_seconds = datetime.date.today(), time.time() + 1000 * 86_400

@@ -1,16 +1,17 @@
-"""Terminal output of jobs and progress. Commands import this module lazily, because Rich is slow to load."""
+"""Terminal output of jobs and progress. Only a progress display imports Rich, which a device may omit."""
 
 import contextlib
 import statistics
 from collections.abc import Iterable, Iterator, Sequence
-
-import rich.progress
-from rich.console import Console
+from typing import TYPE_CHECKING
 
 from fedlap.protocol.fleet_messages import EligibleClients
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.operator_messages import JobStatus, LossDetail, RoundSummary
 from fedlap.protocol.privacy import STRIPE_COUNT
+
+if TYPE_CHECKING:
+    import rich.progress
 
 _ROUND_HEADER = "round  block  updates  refused  diverged    train loss  patch MB  unmasked  held-out"
 _RECENT_ROUND_COUNT = 10
@@ -177,7 +178,7 @@ def format_jobs(jobs: Iterable[JobStatus]) -> str:
 class ProgressDisplay:
     """One progress bar on standard error, below one line per committed round on standard output."""
 
-    def __init__(self, progress: rich.progress.Progress) -> None:
+    def __init__(self, progress: "rich.progress.Progress") -> None:
         self._progress = progress
         self._printed_round = 0
 
@@ -208,6 +209,9 @@ class ProgressDisplay:
 
 @contextlib.contextmanager
 def open_progress_display() -> Iterator[ProgressDisplay]:
+    import rich.progress
+    from rich.console import Console
+
     console = Console(stderr=True)
     with rich.progress.Progress(
         rich.progress.BarColumn(bar_width=20),

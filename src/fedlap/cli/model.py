@@ -26,6 +26,10 @@ AuthorityOption = Annotated[
     Path | None,
     typer.Option(help="A cluster's authorities.pem or ca.pem. Fail unless that cluster signed the export."),
 ]
+ReceivedOption = Annotated[
+    datetime | None,
+    typer.Option(help="Since when you have this copy, if the signer's certificate has expired since."),
+]
 
 
 def _format_verification(export: "Verification") -> str:
@@ -66,10 +70,7 @@ def _format_verification(export: "Verification") -> str:
 def verify_model(
     export: Annotated[Path, typer.Argument(help="A directory, GGUF file or delta from `job export`.")],
     authority: AuthorityOption = None,
-    received: Annotated[
-        datetime | None,
-        typer.Option(help="Since when you have this copy, if the signer's certificate has expired since."),
-    ] = None,
+    received: ReceivedOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check an export against its job's whole manifest chain and its signature, offline."""
@@ -88,15 +89,15 @@ def apply_delta(
     ],
     output: Annotated[Path, typer.Argument(help="A new GGUF file.")],
     authority: AuthorityOption = None,
+    received: ReceivedOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Verify a delta, and write the bytes of `job export --format gguf` from it and its base, offline."""
     from fedlap.operations.exports import gguf_export
 
     trusted_authorities = None if authority is None else authority.read_text(errors="replace")
-    print_result(
-        gguf_export.apply_delta(base, delta, output, trusted_authorities), _format_verification, as_json
-    )
+    verification = gguf_export.apply_delta(base, delta, output, trusted_authorities, received)
+    print_result(verification, _format_verification, as_json)
 
 
 def _format_evaluations(evaluations: dict[str, "Evaluation"], baseline: str | None) -> str:

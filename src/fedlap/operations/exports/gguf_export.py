@@ -5,6 +5,7 @@ import contextlib
 import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import get_args
 
@@ -159,12 +160,16 @@ async def export_gguf(
 
 
 def apply_delta(
-    base_path: Path, delta_path: Path, output_path: Path, trusted_authorities: str | None = None
+    base_path: Path,
+    delta_path: Path,
+    output_path: Path,
+    trusted_authorities: str | None = None,
+    received_at: datetime | None = None,
 ) -> Verification:
     """Write the GGUF file and the provenance file of export_gguf. See verify_export for the checks."""
     if not provenance.is_delta(delta_path):
         raise InvalidInputError(f"{delta_path} is not a delta from `job export --delta`")
-    verify_export(delta_path, trusted_authorities)
+    verify_export(delta_path, trusted_authorities, received_at)
     chain = provenance.read_provenance(delta_path)
     if (digest := compute_file_digest(base_path)) != (base_digest := get_base(chain)[1].digest):
         raise IntegrityError(
@@ -178,4 +183,4 @@ def apply_delta(
         provenance.write_provenance(
             chain, chain.latest_version, path, header.signature, privacy, header.digest
         )
-        return verify_export(path, trusted_authorities)
+        return verify_export(path, trusted_authorities, received_at)
