@@ -23,6 +23,12 @@ def test_shipped_scenario_loads(path):
     assert scenario.create_job_spec().clients_per_round == scenario.fleet.clients_per_round
 
 
+@pytest.mark.parametrize("path", SHIPPED_SCENARIOS, ids=lambda path: path.stem)
+def test_shipped_scenario_cuts_clients_only_from_servers_that_they_contact(path):
+    targets = {fault.target for fault in load_scenario(path).faults if fault.peer == "clients"}
+    assert targets <= {"aggregator", "all_aggregators", "all_servers", "site"}
+
+
 def test_overrides_take_toml_values_and_bare_strings(tmp_path):
     overrides = ["seed=7", "job.overlap=false", "job.download=raw", "job.upload_bits=16", "faults=[]"]
     scenario = load_scenario(write_scenario(tmp_path, format_fault(1, "seal", "kill", "leader")), overrides)
