@@ -225,3 +225,13 @@ async def test_slow_trainer_without_measure_steps_sends_no_zeros(tmp_path):
         trainer.step_seconds = 20.0
 
         assert 0 not in [item.step_count for item in await client.train_rounds(4)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change within the margin is not followed")
+@use_virtual_clock
+async def test_slow_first_measurement_does_not_lengthen_the_whole_job(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(1.45 * 0.5, 1.45 * 0.5)) as client:
+        trainer.times = StepTimes(0.5, 0.5)
+        rounds = await client.train_rounds(30)
+
+    assert rounds[-1].seconds == pytest.approx(LOCAL_STEPS * 0.5, rel=0.1)

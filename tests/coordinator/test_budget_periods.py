@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_epsilon, compute_max_cost
+from fedlap.aggregation.privacy.policy import find_period_violation
 from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.client.bootstrap import restrict_enrolment
@@ -18,6 +19,7 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.job import JobSpec
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.client.test_privacy import ENROLMENT, create_private_chain
 from tests.coordinator.jobs import create_job
@@ -180,3 +182,12 @@ async def test_a_continuation_can_lower_epsilon_only_for_chats_that_no_higher_on
         for periods, epsilon, minimum in ((("2027-02", "2027-01"), 7.0, 8), (("2027-02",), 6.0, 7)):
             with pytest.raises(InvalidInputError, match=f"at least their {minimum}$"):
                 await planner.plan_job("again", february, periods=periods, privacy_epsilon=epsilon)
+
+
+@pytest.mark.xfail(strict=True, reason="the refusal has only a job file's syntax")
+async def test_refusal_of_an_evaluation_s_periods_names_the_option():
+    async with run_planner(POLICY) as planner:
+        job = await planner.plan_job("job", periods=("undated",))
+    spec = JobSpec(kind="evaluation", baseline="a@0", candidate="a@1", rounds=1, clients_per_round=2)
+
+    assert "eval --federated --period 20" in find_period_violation(replace(job, spec=spec), POLICY)

@@ -191,3 +191,13 @@ def test_one_outage_changes_no_estimate_of_a_young_job(periods):
 def test_an_outage_alone_gives_no_estimate_but_slow_rounds_do():
     assert get_answers(create_job([5, 150]))["end"].headline == "Not known yet"
     assert "at 150.0 s a round" in get_answers(create_job([150] * 3))["end"].detail
+
+
+@pytest.mark.xfail(strict=True, reason="the time ends at the last commit")
+@pytest.mark.parametrize(
+    ("periods", "expected_text"),
+    [([], "and committed no round."), ([10], "2 updates in 10 s, up to its last commit.")],
+)
+def test_cancelled_job_states_no_time_as_its_whole_duration(periods, expected_text):
+    view = create_job_view(replace(create_job(periods), phase="cancelled"), START_UNIX_SECONDS + 76)
+    assert view.answers["progress"].detail.endswith(expected_text)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.commit import attempt
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
+from fedlap.key_holder.rounds import RoundCache
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication import lateness, quorum
@@ -322,3 +323,26 @@ def test_aggregators_follow_a_leader_whose_address_their_settings_lack(aggregato
         assert not (await cluster.diagnose()).problems
 
     check_schedule(run_schedule, Settings(rounds=40, train_seconds=2.0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing measures the time of the masks' sums")
+def test_key_holder_that_unmasks_slowly_gives_up_its_role(monkeypatch):
+    read_sums, caches, results = RoundCache.read_sums, [], []
+
+    async def read_sums_slowly(cache, *arguments):
+        caches.append(cache)
+        if cache is caches[0]:  # Only the first leader is short of processor time.
+            await asyncio.sleep(3.0)
+        return await read_sums(cache, *arguments)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        leader = cluster.find_leader("key-holder")
+        monkeypatch.setattr(RoundCache, "read_sums", read_sums_slowly)
+        await wait_for_more_versions(cluster, 20, 300.0)
+        results.append(cluster.find_leader("key-holder") not in (None, leader))
+
+    run_simulation(run_schedule, 0, MASKED_ROUNDS)
+    assert len(caches) >= 20
+    assert results == [True]

@@ -1,18 +1,22 @@
 """Idle phones against a server that invites nobody."""
 
+import asyncio
 import itertools
 import time
 import tracemalloc
 from collections import defaultdict
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from fedlap.protocol.device_messages import CheckIn, CheckInReply, RecordPosition
 from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.simulation.fleet.phone import Phone
 from fedlap.simulation.fleet.spec import Behaviour, PhoneSpec, WorkerSpec
 from fedlap.simulation.fleet.worker import create_population
 from fedlap.simulation.history_files import HistoryWriter
+from tests.client.virtual_threads import use_virtual_clock
 from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import wait_until
 
@@ -101,3 +105,16 @@ async def test_offline_phone_takes_under_100_bytes(tmp_path):
         assert tracemalloc.get_traced_memory()[1] < 100 * len(phones)
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing limits the idle clients that run at once"
+)
+@use_virtual_clock
+async def test_worker_whose_check_ins_do_not_end_does_not_load_every_phone(tmp_path, monkeypatch):
+    monkeypatch.setattr(Phone, "run_client", lambda *_: asyncio.Event().wait())
+    phones = [PhoneSpec(client_id="a", token="a", privacy=None)] * 5000
+    population = create_idle_population(tmp_path, "http://127.0.0.1:1", Behaviour(train_seconds=1), phones)
+    async with run_tasks([population.run_phones()]):
+        await asyncio.sleep(60)
+        assert 0 < len(population.phones) < len(phones)

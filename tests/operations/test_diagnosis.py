@@ -319,3 +319,26 @@ def test_aggregators_decide_which_of_two_replicas_has_the_wrong_clock(offset_sec
     ]
     aggregators = [replace(create_health(1), unix_seconds=START_UNIX_SECONDS)]
     assert [problem.node_id for problem in find_clock_problems(reports, aggregators)] == ["key-holder-1"]
+
+
+@pytest.mark.xfail(strict=True, reason="the profile's role is ignored")
+def test_statuses_of_key_holders_need_no_aggregator():
+    replica = replace(create_status(1, "leader").replica, node_id="key-holder-1")
+    statuses = {"a": CoordinatorStatus(replica=replica), "b": UNREACHABLE, "c": UNREACHABLE}
+
+    report = diagnose_cluster(statuses)
+
+    assert report == diagnose_cluster(statuses, "key-holder")
+    assert "aggregator" not in format_report(report).lower()
+
+
+@pytest.mark.xfail(strict=True, reason="the refusal counts as silence")
+def test_coordinator_without_a_revocation_list_is_reported_as_running():
+    refusal = UnavailableError("coordinator-2 cannot know which tokens are revoked: it has no list")
+
+    text = format_report(
+        diagnose_cluster({"a": create_status(1, "follower"), "b": refusal, "c": UNREACHABLE})
+    )
+
+    assert "coordinator-2 runs, but" in text and "coordinator-2 does not answer" not in text
+    assert "Start or replace coordinator-3." in text

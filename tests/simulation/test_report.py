@@ -197,3 +197,26 @@ def test_concurrent_faults_have_one_cost(tmp_path):
     assert page.count("5.0 s, or 2.50 periods") == 1
     assert "for faults 0, 1 together" in page
     assert "Included in fault 0" in page
+
+
+@pytest.mark.parametrize(
+    ("round_count", "expected_cost"),
+    [
+        pytest.param(2, "Delayed no round", marks=pytest.mark.xfail(strict=True, reason="a finished run reads like a stalled one")),
+        (3, "Not measured"),
+    ],
+)
+def test_fault_after_the_last_commit_has_an_unknown_cost_only_if_rounds_remain(
+    tmp_path, round_count, expected_cost
+):
+    plan = create_plan(
+        tmp_path, format_fault(2, "download", "pause", "aggregator", 5), [f"rounds={round_count}"]
+    )
+    records = [
+        AssignmentReceived(0, "phone-0", 1),
+        *(ManifestAccepted(2 * version, "phone-0", version, "") for version in range(3)),
+        FaultStarted(4.1, 0, "download.started", ("aggregator-1",)),
+        FaultObserved(10, 0, 1),
+    ]
+    report = create_report_from(plan, tmp_path, records)
+    assert f"<td>{expected_cost}" in render_report(report, plan, History(tmp_path / "history"))
