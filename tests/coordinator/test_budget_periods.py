@@ -184,7 +184,6 @@ async def test_a_continuation_can_lower_epsilon_only_for_chats_that_no_higher_on
                 await planner.plan_job("again", february, periods=periods, privacy_epsilon=epsilon)
 
 
-@pytest.mark.xfail(strict=True, reason="the refusal has only a job file's syntax")
 async def test_refusal_of_an_evaluation_s_periods_names_the_option():
     async with run_planner(POLICY) as planner:
         job = await planner.plan_job("job", periods=("undated",))

@@ -193,7 +193,6 @@ def test_an_outage_alone_gives_no_estimate_but_slow_rounds_do():
     assert "at 150.0 s a round" in get_answers(create_job([150] * 3))["end"].detail
 
 
-@pytest.mark.xfail(strict=True, reason="the time ends at the last commit")
 @pytest.mark.parametrize(
     ("periods", "expected_text"),
     [([], "and committed no round."), ([10], "2 updates in 10 s, up to its last commit.")],

@@ -321,7 +321,6 @@ def test_aggregators_decide_which_of_two_replicas_has_the_wrong_clock(offset_sec
     assert [problem.node_id for problem in find_clock_problems(reports, aggregators)] == ["key-holder-1"]
 
 
-@pytest.mark.xfail(strict=True, reason="the profile's role is ignored")
 def test_statuses_of_key_holders_need_no_aggregator():
     replica = replace(create_status(1, "leader").replica, node_id="key-holder-1")
     statuses = {"a": CoordinatorStatus(replica=replica), "b": UNREACHABLE, "c": UNREACHABLE}
@@ -332,7 +331,6 @@ def test_statuses_of_key_holders_need_no_aggregator():
     assert "aggregator" not in format_report(report).lower()
 
 
-@pytest.mark.xfail(strict=True, reason="the refusal counts as silence")
 def test_coordinator_without_a_revocation_list_is_reported_as_running():
     refusal = UnavailableError("coordinator-2 cannot know which tokens are revoked: it has no list")
 

@@ -199,13 +199,7 @@ def test_concurrent_faults_have_one_cost(tmp_path):
     assert "Included in fault 0" in page
 
 
-@pytest.mark.parametrize(
-    ("round_count", "expected_cost"),
-    [
-        pytest.param(2, "Delayed no round", marks=pytest.mark.xfail(strict=True, reason="a finished run reads like a stalled one")),
-        (3, "Not measured"),
-    ],
-)
+@pytest.mark.parametrize(("round_count", "expected_cost"), [(2, "Delayed no round"), (3, "Not measured")])
 def test_fault_after_the_last_commit_has_an_unknown_cost_only_if_rounds_remain(
     tmp_path, round_count, expected_cost
 ):

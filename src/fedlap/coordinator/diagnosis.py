@@ -54,13 +54,15 @@ def diagnose_cluster(
     statuses: Mapping[str, CoordinatorStatus | UnavailableError], id_prefix: str = "coordinator"
 ) -> ClusterReport:
     """`statuses` has one entry per replica's URL, in the order of the numbers that follow `id_prefix`."""
+    answers = [status for status in statuses.values() if not isinstance(status, UnavailableError)]
+    if any(status.replica.node_id.startswith("key-holder-") for status in answers):
+        id_prefix = "key-holder"  # The caller has the key holders' profile.
     coordinators = tuple(
         ReplicaReport(f"{id_prefix}-{number}", url, None, str(status), isinstance(status, TokenRefusedError))
         if isinstance(status, UnavailableError)
         else ReplicaReport(status.replica.node_id, url, status.replica, None)
         for number, (url, status) in enumerate(statuses.items(), start=1)
     )
-    answers = [status for status in statuses.values() if not isinstance(status, UnavailableError)]
     # A deposed leader claims its role until it notices, so the highest epoch decides.
     leader = max(
         (status for status in answers if status.replica.role == "leader"),

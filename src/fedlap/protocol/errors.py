@@ -82,6 +82,9 @@ class TokenRefusedError(UnavailableError):
     """One replica gives no status because it refuses the token. Its clock or its keys may be the cause."""
 
 
+UNKNOWN_REVOCATIONS_TEXT = "cannot know which tokens are revoked"
+
+
 class UnconfirmedRevocationsError(UnavailableError):
     """The node's revocation list does not have the token, but may be outdated."""
 

@@ -56,9 +56,12 @@ def find_period_violation(job: JobDescriptor, policy: PrivacyPolicy) -> str | No
     if length is None:
         return "the job names periods, and the policy has no budget period" if names else None
     if not names or any(parse_period(name).length not in (None, length) for name in names):
+        example = f'periods = ["{EXAMPLE_NAMES[length]}", "undated"]'
+        if job.spec.kind == "evaluation":
+            example = f"`eval --federated --period {EXAMPLE_NAMES[length]}`, or in a job file {example}"
         return (
             f"the policy has a budget per {length}, so the job must name the {length}s whose chats it reads, "
-            f'as in periods = ["{EXAMPLE_NAMES[length]}", "undated"]'
+            f"as in {example}"
         )
     return None
 

@@ -118,9 +118,13 @@ def _describe_progress(job: JobStatus, now_unix_seconds: float) -> Answer:
     if start is None:
         return Answer(headline, "Submitted {time}.", unix_seconds=job.submitted_unix_seconds)
     if job.phase in ("finished", "cancelled"):
-        now_unix_seconds = job.history[-1].committed_unix_seconds if job.history else start
+        if not job.history:
+            return Answer(headline, "Started {time}, and committed no round.", unix_seconds=start)
+        now_unix_seconds = job.history[-1].committed_unix_seconds
     update_count = sum(summary.counted_count for summary in job.history)
     elapsed = format_duration(now_unix_seconds - start)
+    if job.phase == "cancelled":
+        elapsed += ", up to its last commit"
     detail = f"Started {{time}}, and counted {update_count:,} updates in {elapsed}."
     return Answer(headline, detail, unix_seconds=start)
 

@@ -6,6 +6,7 @@ from fedlap.coordinator.problems.problem import Problem
 from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids, list_voters
 from fedlap.coordinator.problems.wording import Wording
 from fedlap.coordinator.progress import format_duration
+from fedlap.protocol.errors import UNKNOWN_REVOCATIONS_TEXT
 from fedlap.protocol.operator_messages import (
     MAX_CLOCK_SKEW_SECONDS,
     AggregatorHealth,
@@ -61,6 +62,11 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
         if node_id in untrusted_ids:
             message = f"The certificate at the address of {node_id} fails verification."
             yield Problem(wording.unreachable_code, node_id, message, wording.certificate_fix)
+            continue
+        if _lacks_revocation_list(report):
+            message = f"{node_id} runs, but refuses requests until a leader sends it the revocation list."
+            fix = "Wait for the first election. If this persists, check the replication ports and its log."
+            yield Problem(wording.unreachable_code, node_id, message, fix)
             continue
         if replica is None:
             yield Problem(
@@ -232,6 +238,10 @@ def _explain_conflict(node_id: str, reason: ConflictReason | None, wording: Word
     )
 
 
+def _lacks_revocation_list(report: ReplicaReport) -> bool:
+    return UNKNOWN_REVOCATIONS_TEXT in (report.error or "")
+
+
 def _explain_missing_leader(
     reports: Sequence[ReplicaReport],
     missing_ids: Sequence[str],
@@ -259,7 +269,8 @@ def _explain_missing_leader(
         )
     has_conflict = any(replica.restore_conflict_ids for replica in replicas)
     recovery_fix = "Resolve the conflict below." if has_conflict else "Wait for recovery to finish."
-    stopped_ids = [node_id for node_id in missing_ids if node_id not in untrusted_ids]
+    running_ids = {*untrusted_ids, *(item.node_id for item in reports if _lacks_revocation_list(item))}
+    stopped_ids = [node_id for node_id in missing_ids if node_id not in running_ids]
     stopped_ids = [node_id for node_id in stopped_ids if node_id not in excluded_ids] or stopped_ids
     exclusion_text = (
         f" That does not count the excluded {' and '.join(excluded_ids)}." if excluded_ids else ""

@@ -10,7 +10,13 @@ from collections.abc import Awaitable, Callable, Sequence
 from aiohttp import web
 
 from fedlap.protocol import revocation_messages as api
-from fedlap.protocol.errors import FedlapError, NotFoundError, UnavailableError, UnconfirmedRevocationsError
+from fedlap.protocol.errors import (
+    UNKNOWN_REVOCATIONS_TEXT,
+    FedlapError,
+    NotFoundError,
+    UnavailableError,
+    UnconfirmedRevocationsError,
+)
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.revocations.store import RevocationStore
 from fedlap.runtime.signals import ChangeSignal
@@ -195,6 +201,6 @@ class RevocationReceiver:
         config = self.node.config
         if not await self._changed.wait_until(lambda: not find_problem(), _HOLD_SECONDS[config.role]):
             raise (UnconfirmedRevocationsError if self.store.has_list else UnavailableError)(
-                f"{config.node_id} cannot know which tokens are revoked: {find_problem()}",
+                f"{config.node_id} {UNKNOWN_REVOCATIONS_TEXT}: {find_problem()}",
                 _RETRY_AFTER_SECONDS,
             )

@@ -109,19 +109,21 @@ def _render_faults(report: Report, plan: RunPlan) -> str:
             is_counted = len(target_ids) > _MAX_NAMED_TARGETS
             targets = f"{len(target_ids):,} targets" if is_counted else ", ".join(target_ids)
             detail = f"round {fault.round}, at {fired.step}: {targets}"
-            cost = _render_cost(fired)
+            cost = _render_cost(fired, report.rounds_committed == plan.scenario.rounds)
         rows.append([str(index), _render_annotated(f"{fault.describe_action()} {duration}", detail), cost])
     note = "The cost is the time by which a fault's rounds exceeded the median period without a fault, or T."
     return render_section("Faults", note, render_table(rows, ("", "Fault", "Cost")), "faults") if rows else ""
 
 
-def _render_cost(fault: FiredFault) -> str:
+def _render_cost(fault: FiredFault, is_finished: bool) -> str:
     total, longest, period_seconds = (
         fault.total_delay_periods,
         fault.max_delay_periods,
         fault.baseline_seconds,
     )
     if total is None or longest is None or period_seconds is None:
+        if is_finished:
+            return _render_annotated("Delayed no round", "the last round had ended")
         return _render_annotated("Not measured", "no round ended after it")
     if fault.concurrent_indexes and (first_index := fault.concurrent_indexes[0]) < fault.index:
         return _render_annotated(f"Included in fault {first_index}", "they hit the same rounds")
