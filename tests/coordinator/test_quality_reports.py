@@ -47,6 +47,17 @@ def test_a_private_job_whose_updates_hold_no_work_warns_early():
         assert not any(assess_quality(job.descriptor, history[:count]).warning for count in range(1, 31))
 
 
+@pytest.mark.xfail(strict=True, reason="the warning ignores the reported training losses")
+@pytest.mark.parametrize(("client_count", "epsilon"), [(12, 100), (75, 8)])
+def test_a_private_job_of_clients_with_few_chats_has_no_warning(client_count, epsilon):
+    policy = PrivacyPolicy(min_sum_size=2, max_epsilon=epsilon)
+    job = MaskedJob(10**6, policy, rounds=30, clients_per_round=client_count, privacy_epsilon=epsilon)
+    history = create_history(
+        job.descriptor, lambda _: [None] * client_count, step_share=0.02, token_share=0.02, train_loss=3.0
+    )
+    assert not any(assess_quality(job.descriptor, history[:count]).warning for count in range(1, 31))
+
+
 @job_parameter
 def test_updates_that_lose_their_work_later_cause_a_warning(job):
     working, idle = (
@@ -100,6 +111,19 @@ def test_a_job_of_few_local_steps_pauses_in_its_first_half(epsilon):
     job = MaskedJob(rounds=40, clients_per_round=300, local_steps=2, privacy_epsilon=epsilon).descriptor
     history = create_history(job, lambda number: [create_member(2, slope=0.015)] * 300)
     assert find_pause_round(job, history) <= 20
+
+
+@pytest.mark.xfail(strict=True, reason="a repeated difference gets the versions of an additional evaluation")
+def test_a_difference_that_clients_repeat_is_not_stated_as_the_gain_of_a_later_version():
+    job = MaskedJob(rounds=40, clients_per_round=300, local_steps=2, privacy_epsilon=100).descriptor
+
+    def list_members(number):
+        """Clients of 0.5.0 measure version 1, and repeat that difference until round 38."""
+        return [lambda version: -0.02 * min(version, 12 if number >= 38 else 1)] * 300
+
+    gains = [summary.gain for summary in create_history(job, list_members) if summary.gain]
+    assert {gain.version for gain in gains} >= {1, 36}
+    assert all(abs(gain.value - 0.02 * min(gain.version, 12)) <= 1.5 * gain.error for gain in gains)
 
 
 @pytest.mark.parametrize("round_count", [12, 40, 60, 110, 150, 300])

@@ -161,3 +161,43 @@ def test_the_sets_of_the_diverged_clients_do_not_decide_the_pause(cohort, diverg
         summary = add_statistics(summary, release_statistics(job, 1, rows, counts, seed), [], 20)
         assert bool(assess_quality(job, [summary]).divergence) == is_paused
         assert cohort != Cohort(30) or summary.diverged_count == diverged_count
+
+
+@pytest.mark.xfail(strict=True, reason="the required share ignores the number of withheld clients")
+@pytest.mark.parametrize("withheld_count", [9, 8])
+def test_a_diverged_majority_in_the_released_sets_alone_pauses_the_job(withheld_count):
+    job = plan_job(Cohort(31, math.inf, 10, 40))
+    rows = np.vstack([encode_clients(job, 1, [None], train_loss=x, step_share=1) for x in (math.nan, 2.0)])
+    update_count = 22 + withheld_count
+    for diverged_count in range(12, 17):
+        set_counts = [diverged_count // 2, diverged_count - diverged_count // 2]
+        counts = np.array([[0, withheld_count], *([count, 11 - count] for count in set_counts)])
+        summary = create_summary(1, counted_count=update_count)
+        summary = add_statistics(summary, release_statistics(job, 1, rows, counts, 0), [], 20)
+        quality = assess_quality(job, [summary])
+        assert bool(quality.divergence) == (2 * diverged_count >= update_count)
+        assert quality.warning.startswith("about ")
+
+
+@pytest.mark.xfail(strict=True, reason="the threshold omits the gain since the last evaluation")
+@pytest.mark.parametrize("exponent", [1, 2], ids=["steady", "accelerating"])
+@pytest.mark.parametrize("cohort", [Cohort(8), Cohort(100, math.inf, 25), Cohort(2000, 8, 100)], ids=str)
+def test_the_stated_threshold_holds_for_a_job_that_is_still_learning(cohort, exponent):
+    healthy_version = 9
+
+    def get_loss(version):
+        return -0.45 * (version / healthy_version) ** exponent
+
+    outcomes = []
+    for seed in range(20):
+        history = []
+        *_, quality = extend_history(cohort, history, get_loss, healthy_version, seed)
+        match = re.search(r"about ([\d.]+) nats(?: above version (\d+))?", quality.limitation)
+        risen_loss = get_loss(int(match[2] or healthy_version)) + float(match[1])
+
+        def get_risen_loss(version, risen_loss=risen_loss):
+            return risen_loss if version > healthy_version else get_loss(version)
+
+        run = extend_history(cohort, history, get_risen_loss, ROUND_COUNT, seed)
+        outcomes.append(any(item.divergence for item in run))
+    assert outcomes.count(False) <= 1
