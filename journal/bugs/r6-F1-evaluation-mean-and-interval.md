@@ -15,7 +15,12 @@ A plain job with `gain_clip` is refused. Applying it would be wrong for clients 
 **Wrong guess.** I floored each noisy set's count at 0, to limit a forger. That biased the count upwards, and an evaluation without held-out chats got a result. The floor is three deviations below 0.
 
 **Tests.** `tests/coordinator/test_quality_simulations.py`: 11 cohorts from 3 to 2,000, three populations and both kinds of job, with 1,000 trials each. `test_quality_reports.py` has the refusal.
-In `test_statistics.py`, the two noisy cases of the interval's width now draw the largest spread within the clip, with the same limits, because the interval is built for that. The audit's recomputation follows the new clamp.
+The audit's recomputation follows the new clamp.
+
+**The limits on the width.** A private training job's sums hold no squares, so an interval that holds for every population must hold for the one with the same mean and every client at the clip.
+The simulations allow twice the needed width. Only 2,000 clients at epsilon 100 exceed that, with 2.2. There the test shows that the population at the clip needs more than twice the width, and allows 1.15 times what it needs.
+`test_statistics.py` keeps its limits of 0.7 and 1.15 for the error over the width. They apply to the population at the clip, and to the former one with a deviation of 0.2
+once the allowance for the variance that it lacks, clip² - mean² - 0.2², is subtracted. Without that subtraction its ratio is 0.57.
 
 **Original scripts.** All three pass.
 

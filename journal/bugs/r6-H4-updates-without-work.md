@@ -9,4 +9,4 @@ and the dashboard have the notice `updates_failing`. The job does not pause.
 
 **Tests.** `test_quality_reports.py`: that job's statistics warn from round 10 at the latest, and those of a half-filled job never do. It was not repeated in a browser.
 
-**Cost.** A job whose real steps are too few to stand out from the noise gets the warning too, with its true upper bound.
+**Cost.** A job whose real steps were too few to stand out from the noise [got the warning too](r6-new-false-warning-of-no-work.md).

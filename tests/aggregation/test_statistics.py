@@ -97,12 +97,27 @@ def test_the_noise_covers_exactly_the_largest_norm_of_the_words(cohort_size):
     ids=["plain", "three sets", "noise", "noise and three sets"],
 )
 def test_the_interval_of_a_gain_holds_the_mean_of_the_population_19_times_in_20(job, client_count):
-    generator, ratios = np.random.default_rng(0), []
+    generator, ratios, excess_variance = np.random.default_rng(0), [], 0
+    if job.guarantee:
+        # The interval allows for a variance of clip^2 - mean^2. The limits apply to the width that remains.
+        set_count = job.masking.evaluation_set_count
+        excess_variance = (job.masking.gain_clip**2 - 0.2**2 - 0.2**2) / (client_count / set_count)
+        excess_variance *= {1: 1, 3: 0.67}[set_count] ** 2
     for seed in range(200):
-        differences = generator.normal(-0.2, 0.2, client_count)
-        if job.guarantee:  # The interval allows for the largest variance that this mean can have.
-            clip = job.masking.gain_clip
-            differences = np.where(generator.random(client_count) < (1 + 0.2 / clip) / 2, -clip, clip)
+        clients = [
+            ClientStatistics(loss_difference=item) for item in generator.normal(-0.2, 0.2, client_count)
+        ]
+        if gain := pool_round(job, clients, seed=seed).estimate_gain():
+            ratios.append(abs(gain.value - 0.2) / math.sqrt(gain.error**2 - 1.96**2 * excess_variance))
+    assert len(ratios) > 190 and 0.7 < np.quantile(ratios, 0.95) < 1.15
+
+
+@pytest.mark.parametrize(("client_count", "fleet_size"), [(150, 150), (200, 2000)])
+def test_the_interval_of_a_noisy_gain_fits_the_largest_variance_within_the_clip(client_count, fleet_size):
+    job, generator, ratios = plan_private_job(client_count, fleet_size), np.random.default_rng(0), []
+    clip = job.masking.gain_clip
+    for seed in range(200):
+        differences = np.where(generator.random(client_count) < (1 + 0.2 / clip) / 2, -clip, clip)
         clients = [ClientStatistics(loss_difference=item) for item in differences]
         gain = pool_round(job, clients, seed=seed).estimate_gain()
         ratios += [abs(gain.value - 0.2) / gain.error] if gain else []

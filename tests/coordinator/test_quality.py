@@ -59,7 +59,11 @@ def test_who_reports_changes_neither_the_pause_nor_the_gain(job, list_levels):
     for slope in (0, -0.01):
         history = create_cohort_history(job, list_levels, slope=slope)
         quality = assess_quality(job, history)
-        assert find_pause_round(job, history) is None and "needs a rise of about" in quality.limitation
+        # By the number of clients in the last evaluation. The falling loss adds its gain of 0.58.
+        client_count = sum(level is not None for level in list_levels(60))
+        threshold = {2: (1.3, 1.9), 3: (0.41, 1), 4: (0.28, 0.87)}[client_count][slope < 0]
+        assert find_pause_round(job, history) is None
+        assert quality.limitation == f"the self-pause needs a rise of about {threshold} nats above version 58"
         assert (quality.gain.version, quality.gain.value) == (58, pytest.approx(-58 * slope, abs=1e-3))
     for rise_version, expected_round in ((1, 3), (20, 25), (58, 60)):
         history = create_cohort_history(job, list_levels, rise=0.6, rise_version=rise_version)
@@ -135,7 +139,13 @@ def test_the_limitation_says_when_no_check_is_possible():
 def test_a_job_whose_evaluations_end_keeps_its_last_gain_and_says_that_it_is_unchecked(job):
     members = [create_member(2, slope=slope) for slope in (-0.001, -0.099)]
     history = create_history(job, lambda number: members if number <= 30 else [members[0], None])
-    assert "too few clients" not in assess_quality(job, history[:30]).limitation
+    # The two differences are 2.7 nats apart, so no threshold is finite. Equal differences give one.
+    assert assess_quality(job, history[:30]).limitation == (
+        "too few held-out losses remain to outweigh their spread and the gain so far, "
+        "so the self-pause cannot detect a rise reliably"
+    )
+    equal_history = create_history(job, lambda number: [create_member(2, slope=-0.05)] * 2, 30)
+    assert "needs a rise of about 2.9 nats above version 28" in assess_quality(job, equal_history).limitation
     quality = assess_quality(job, history)
     assert (quality.gain.first_version, quality.gain.version) == (28, 28)
     assert "too few clients" in quality.limitation

@@ -47,7 +47,6 @@ def test_a_private_job_whose_updates_hold_no_work_warns_early():
         assert not any(assess_quality(job.descriptor, history[:count]).warning for count in range(1, 31))
 
 
-@pytest.mark.xfail(strict=True, reason="the warning ignores the reported training losses")
 @pytest.mark.parametrize(("client_count", "epsilon"), [(12, 100), (75, 8)])
 def test_a_private_job_of_clients_with_few_chats_has_no_warning(client_count, epsilon):
     policy = PrivacyPolicy(min_sum_size=2, max_epsilon=epsilon)
@@ -113,7 +112,6 @@ def test_a_job_of_few_local_steps_pauses_in_its_first_half(epsilon):
     assert find_pause_round(job, history) <= 20
 
 
-@pytest.mark.xfail(strict=True, reason="a repeated difference gets the versions of an additional evaluation")
 def test_a_difference_that_clients_repeat_is_not_stated_as_the_gain_of_a_later_version():
     job = MaskedJob(rounds=40, clients_per_round=300, local_steps=2, privacy_epsilon=100).descriptor
 

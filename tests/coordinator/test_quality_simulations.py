@@ -56,7 +56,27 @@ POPULATIONS = {
 @pytest.mark.parametrize("population", POPULATIONS)
 @pytest.mark.parametrize("cohort", EXACT_COHORTS + NOISY_COHORTS, ids=str)
 def test_a_95_percent_interval_holds_the_mean_of_the_population(cohort, population, kind):
-    job, generator, differences = plan_job(cohort, kind), np.random.default_rng(0), POPULATIONS[population]
+    job, differences = plan_job(cohort, kind), POPULATIONS[population]
+    mean, deviations, errors = simulate_estimates(cohort, kind, differences)
+    assert len(errors) >= 0.9 * TRIAL_COUNT
+    assert np.mean(deviations <= errors) >= 0.93
+    if population == "wide":
+        max_error = 2 * np.quantile(deviations, 0.95)
+        if (cohort, kind) == (Cohort(2000, 100, 100), "training"):
+            # The sums hold no squares, so the interval must also hold for this mean with every client at the
+            # clip. Only in this cohort does that need more than twice the width.
+            clip = job.masking.gain_clip
+            upper_count = round(40 * (1 + mean / clip) / 2)
+            extremes = [clip] * upper_count + [-clip] * (40 - upper_count)
+            required_error = np.quantile(simulate_estimates(cohort, kind, extremes)[1], 0.95)
+            assert required_error > max_error
+            max_error = 1.15 * required_error
+        assert np.median(errors) <= max_error
+
+
+def simulate_estimates(cohort, kind, differences):
+    """Return the population's clipped mean, each estimate's distance from it, and each stated error."""
+    job, generator = plan_job(cohort, kind), np.random.default_rng(0)
     rows, clip, results = encode_clients(job, job.spec.rounds, differences, 64), job.masking.gain_clip, []
     for seed in range(TRIAL_COUNT):
         counts = draw_clients(draw_set_sizes(job, cohort.client_count, generator), len(rows), generator)
@@ -67,12 +87,7 @@ def test_a_95_percent_interval_holds_the_mean_of_the_population(cohort, populati
             results.append((result.difference, result.error))
     expected = np.clip([item for item in differences if item is not None], -clip, clip).mean()
     values, errors = np.transpose(results)
-    assert len(results) >= 0.9 * TRIAL_COUNT
-    assert np.mean(abs(values - expected) <= errors) >= 0.93
-    if population == "wide":
-        # A private training job's interval allows for the largest spread within the clip.
-        max_ratio = 3 if job.guarantee and kind == "training" else 2
-        assert np.median(errors) <= max_ratio * np.quantile(abs(values - expected), 0.95)
+    return expected, abs(values - expected), errors
 
 
 @pytest.mark.parametrize("set_sizes", [(24, 38, 38), (24, 24, 52), (25, 25, 50)])
@@ -158,12 +173,11 @@ def test_the_sets_of_the_diverged_clients_do_not_decide_the_pause(cohort, diverg
         sizes = diverged_count, cohort.client_count - diverged_count
         counts = np.transpose([draw_set_sizes(job, size, generator) for size in sizes])
         summary = create_summary(1, counted_count=cohort.client_count)
-        summary = add_statistics(summary, release_statistics(job, 1, rows, counts, seed), [], 20)
+        summary = add_statistics(job, summary, release_statistics(job, 1, rows, counts, seed), [])
         assert bool(assess_quality(job, [summary]).divergence) == is_paused
         assert cohort != Cohort(30) or summary.diverged_count == diverged_count
 
 
-@pytest.mark.xfail(strict=True, reason="the required share ignores the number of withheld clients")
 @pytest.mark.parametrize("withheld_count", [9, 8])
 def test_a_diverged_majority_in_the_released_sets_alone_pauses_the_job(withheld_count):
     job = plan_job(Cohort(31, math.inf, 10, 40))
@@ -173,13 +187,12 @@ def test_a_diverged_majority_in_the_released_sets_alone_pauses_the_job(withheld_
         set_counts = [diverged_count // 2, diverged_count - diverged_count // 2]
         counts = np.array([[0, withheld_count], *([count, 11 - count] for count in set_counts)])
         summary = create_summary(1, counted_count=update_count)
-        summary = add_statistics(summary, release_statistics(job, 1, rows, counts, 0), [], 20)
+        summary = add_statistics(job, summary, release_statistics(job, 1, rows, counts, 0), [])
         quality = assess_quality(job, [summary])
         assert bool(quality.divergence) == (2 * diverged_count >= update_count)
         assert quality.warning.startswith("about ")
 
 
-@pytest.mark.xfail(strict=True, reason="the threshold omits the gain since the last evaluation")
 @pytest.mark.parametrize("exponent", [1, 2], ids=["steady", "accelerating"])
 @pytest.mark.parametrize("cohort", [Cohort(8), Cohort(100, math.inf, 25), Cohort(2000, 8, 100)], ids=str)
 def test_the_stated_threshold_holds_for_a_job_that_is_still_learning(cohort, exponent):
@@ -192,8 +205,8 @@ def test_the_stated_threshold_holds_for_a_job_that_is_still_learning(cohort, exp
     for seed in range(20):
         history = []
         *_, quality = extend_history(cohort, history, get_loss, healthy_version, seed)
-        match = re.search(r"about ([\d.]+) nats(?: above version (\d+))?", quality.limitation)
-        risen_loss = get_loss(int(match[2] or healthy_version)) + float(match[1])
+        match = re.search(r"about ([\d.]+) nats above version (\d+)", quality.limitation)
+        risen_loss = get_loss(int(match[2])) + float(match[1])
 
         def get_risen_loss(version, risen_loss=risen_loss):
             return risen_loss if version > healthy_version else get_loss(version)
@@ -201,3 +214,19 @@ def test_the_stated_threshold_holds_for_a_job_that_is_still_learning(cohort, exp
         run = extend_history(cohort, history, get_risen_loss, ROUND_COUNT, seed)
         outcomes.append(any(item.divergence for item in run))
     assert outcomes.count(False) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer than three sets cannot outvote a forger")
+@pytest.mark.parametrize(
+    ("set_sizes", "rise", "forged_rise"), [((9, 9, 10), 0.0, 1.0), ((9, 10, 10), 1.0, 0.0)], ids=str
+)
+def test_a_forger_does_not_decide_the_pause_while_sets_are_withheld(set_sizes, rise, forged_rise):
+    """The forger's words turn the sums of the last set into those of clients with `forged_rise`."""
+    job, history = plan_job(Cohort(28, math.inf, 10, 40)), []
+    counts = np.array([[set_sizes[0], 0], [set_sizes[1], 0], [0, set_sizes[2]]])
+    for number in (1, 2, 3):
+        statistics = release_statistics(
+            job, number, encode_clients(job, number, [rise, forged_rise]), counts, 0
+        )
+        history.append(create_summary(number, counted_count=sum(set_sizes), statistics=statistics))
+    assert bool(assess_quality(job, history).divergence) == (rise > 0)

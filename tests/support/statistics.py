@@ -60,5 +60,5 @@ def create_history(job, list_members, round_count=None, forged_words=0, **fields
             clients.append(ClientStatistics(loss_difference=difference, **fields))
         statistics = sum_statistics(job, number, clients, forged_words=forged_words)
         summary = create_summary(number, counted_count=len(clients))
-        history.append(add_statistics(summary, statistics, history, job.spec.local_steps))
+        history.append(add_statistics(job, summary, statistics, history))
     return history

@@ -439,7 +439,7 @@ class JobRunner:
         )
         if self.chain.descriptor.comparison:
             return replace(summary, scheduled_steps=None)
-        return add_statistics(summary, version.statistics, self.job.history, self.job.spec.local_steps)
+        return add_statistics(self.chain.descriptor, summary, version.statistics, self.job.history)
 
     def _list_recent_summaries(self) -> list[RoundSummary]:
         """Return the latest summary, with the times of the steps that followed its own record."""

@@ -36,6 +36,16 @@ def compute_reference_distance(job: JobDescriptor) -> int:
     return max(len(job.layout.blocks), 2 * compute_evaluation_interval(job))
 
 
+def _compute_last_evaluation_round(job: JobDescriptor) -> int:
+    return max(job.spec.rounds - (FINAL_REPORT_COUNT - 1 if job.guarantee else 0), job.open_round_count + 1)
+
+
+def may_hold_earlier_differences(job: JobDescriptor, evaluation: Evaluation) -> bool:
+    """Under a guarantee, a client of 0.5.0 repeats its last difference in an additional evaluation."""
+    offset = (_compute_last_evaluation_round(job) - evaluation.round) % compute_evaluation_interval(job)
+    return job.guarantee is not None and evaluation.round > job.open_round_count + 1 and offset > 0
+
+
 def find_latest_evaluation(job: JobDescriptor, round_number: int) -> Evaluation | None:
     """Return the evaluation of the last round up to `round_number` that has one.
 
@@ -48,7 +58,7 @@ def find_latest_evaluation(job: JobDescriptor, round_number: int) -> Evaluation 
     interval, first_round = compute_evaluation_interval(job), job.open_round_count + 1
     if round_number < first_round:
         return None
-    last_round = max(job.spec.rounds - (FINAL_REPORT_COUNT - 1 if job.guarantee else 0), first_round)
+    last_round = _compute_last_evaluation_round(job)
     index = max(math.ceil((last_round - round_number) / interval), 0)
     number = max(last_round - index * interval, first_round)
     if number == last_round or (index % 2 == 0 and number > first_round):

@@ -84,6 +84,10 @@ class PooledStatistics:
         """Return the mean over the updates. Noise can take it outside the range from 0 to 1."""
         return self._estimate_mean(name, "client_count", 0, 1)
 
+    def estimate_training_share(self) -> Estimate | None:
+        """Return the share of the updates that have a finite training loss."""
+        return self._estimate_mean("train_count", "client_count", -1, 1)
+
     def estimate_diverged_share(self) -> Estimate | None:
         """Return the share of all released clients, clamped to the range around the median that chance gives.
 
@@ -105,7 +109,9 @@ class PooledStatistics:
         count = sum(count for _, count in self._list_counted_sets("client_count"))
         withheld_share = 0 if self._has_noise else max(1 - count / max(update_count, 1), 0)
         sampling_error = 0.5 * math.sqrt(withheld_share * len(self.rounds) / count)
-        required_share = min(0.5 + PAUSE_ERRORS * sampling_error, _MAX_REQUIRED_DIVERGED_SHARE)
+        # At this share, the released clients that diverged are half of update_count.
+        certain_share = 0.5 * update_count / count if withheld_share else 0.5
+        required_share = min(0.5 + PAUSE_ERRORS * sampling_error, certain_share, _MAX_REQUIRED_DIVERGED_SHARE)
         return share.value >= required_share + PAUSE_ERRORS * share.error
 
     def estimate_gain(self) -> Gain | None:

@@ -1,7 +1,8 @@
 """The rise of the loss that the self-pause detects, from the evaluations that remain. No I/O.
 
 The rise is the same for every client, begins with the next version and lasts. An evaluation sees it only as
-far as it exceeds the gain since that evaluation's reference.
+far as it exceeds the gain since that evaluation's reference. The gain of the versions after the last measured
+one is unknown, so the rise is stated above the loss of a measured version.
 """
 
 import math
@@ -21,10 +22,11 @@ from fedlap.protocol.evaluation import (
     FINAL_REPORT_COUNT,
     compute_evaluation_interval,
     find_latest_evaluation,
+    may_hold_earlier_differences,
 )
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import RoundSummary
-from fedlap.protocol.statistics import RoundStatistics
+from fedlap.protocol.statistics import Gain, RoundStatistics
 
 # Noisy rounds are pooled until their count of clients has this relative standard error.
 _TARGET_COUNT_ERROR = 0.05
@@ -37,10 +39,11 @@ def describe_pause_threshold(
 ) -> str:
     rounds = [item for item in list_statistics(history) if item.evaluation]
     pool = _pool_latest_rounds(rounds)
-    threshold = _compute_threshold(job, history, rounds, pool, accepted_version)
+    threshold, version = _compute_threshold(job, history, rounds, pool, accepted_version)
     if math.isfinite(threshold):
         unit = 10 ** (math.floor(math.log10(threshold)) - 1)
-        return f"the self-pause needs a rise of about {math.ceil(threshold / unit) * unit:.2g} nats"
+        rise = math.ceil(threshold / unit) * unit
+        return f"the self-pause needs a rise of about {rise:.2g} nats above version {version}"
     result = "so the self-pause cannot detect a rise"
     if not (job.guarantee or pool.count_evaluators()):
         return f"too few clients report a held-out loss, {result}"
@@ -63,8 +66,11 @@ def _compute_threshold(
     rounds: Sequence[RoundStatistics],
     pool: PooledStatistics,
     accepted_version: int,
-) -> float:
-    """Once the last evaluation's candidate is committed, the rise is one that began with that version."""
+) -> tuple[float, int]:
+    """Return the rise in nats, and the version whose loss it is added to.
+
+    Once the last evaluation's candidate is committed, the rise is one that began with that version.
+    """
     last = find_latest_evaluation(job, job.spec.rounds)
     assert last is not None
     margin, interval = math.log(job.spec.divergence_factor), compute_evaluation_interval(job)
@@ -72,14 +78,17 @@ def _compute_threshold(
     deviation = max(
         PooledStatistics([item]).estimate_deviation() for item in rounds[-_SPREAD_EVALUATION_COUNT:]
     )
-    recent_gain = find_latest_gain(select_kind(rounds, "recent"))
+    rounds = [
+        item for item in rounds if item.evaluation and not may_hold_earlier_differences(job, item.evaluation)
+    ]
+    total_gain, recent_gain = (find_latest_gain(select_kind(rounds, kind)) for kind in ("total", "recent"))
 
-    def compute_gain_bound(kind: str) -> float:
-        if (gain := recent_gain if kind == "recent" else find_latest_gain(select_kind(rounds, kind))) is None:
+    def compute_gain_bound(gain: Gain | None) -> float:
+        if gain is None:
             return 0.0
         return compute_unclipped_mean(max(gain.value + gain.error / 2, 0), gain.clip, deviation)
 
-    thresholds = [math.inf]
+    thresholds = [(math.inf, 0)]
     if not accepted_version:
         evaluation_count = min(remaining_count, MAX_POOLED_ROUNDS) // (2 * interval) + 1
         window_size = 2 ** (evaluation_count.bit_length() - 1)
@@ -87,15 +96,16 @@ def _compute_threshold(
         difference = pool.compute_detectable_difference(
             margin, compute_difference_clip(job, last), report_count, deviation
         )
-        gain_nats = max(compute_gain_bound("total"), recent_gain.value if recent_gain else 0.0)
-        thresholds.append(difference + gain_nats)
+        gain_nats = max(compute_gain_bound(total_gain), recent_gain.value if recent_gain else 0.0)
+        thresholds.append((difference + gain_nats, total_gain.first_version if total_gain else 0))
     if remaining_count >= interval:
         # Only the next "recent" evaluation is certain to span the rise, and only for clients that had joined.
         clip = compute_difference_clip(job, last._replace(kind="recent"))
         retained_share = _estimate_retained_share(job, history, 2 * interval)
         if retained_share:
             difference = pool.compute_detectable_difference(margin, clip, interval, deviation, retained_share)
-            thresholds.append(difference + compute_gain_bound("recent"))
+            version = recent_gain.first_version if recent_gain else 0
+            thresholds.append((difference + compute_gain_bound(recent_gain), version))
     return min(thresholds)
 
 

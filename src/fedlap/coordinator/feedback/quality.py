@@ -19,15 +19,14 @@ from fedlap.coordinator.feedback.windows import (
     list_window_sizes,
     select_kind,
 )
-from fedlap.protocol.evaluation import compute_evaluation_interval
+from fedlap.protocol.evaluation import compute_evaluation_interval, may_hold_earlier_differences
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import LossDetail, RoundSummary
 from fedlap.protocol.statistics import Estimate, JobQuality, RoundStatistics
 
 # A noisy share with a larger standard error says too little to be shown.
 _MAX_SHARE_ERROR = 0.1
-# The warning about updates without work pools the latest rounds until the share has this standard error. It
-# needs a share that is within _WORK_ERRORS standard errors of 0, and as many below _MAX_WARNED_WORK_SHARE.
+# The warning about updates without work pools the latest rounds until the share has this standard error.
 _TARGET_WORK_ERROR = 0.01
 _WORK_ERRORS = 3.0
 _MAX_WARNED_WORK_SHARE = 0.5
@@ -42,7 +41,7 @@ def estimate_work_share(rounds: Sequence[RoundStatistics], name: ShareName) -> E
 
 
 def add_statistics(
-    summary: RoundSummary, statistics: RoundStatistics, history: Sequence[RoundSummary], local_steps: int
+    job: JobDescriptor, summary: RoundSummary, statistics: RoundStatistics, history: Sequence[RoundSummary]
 ) -> RoundSummary:
     """Return `summary`, which follows `history`, with `statistics` and the figures that they give."""
     pool, evaluation = PooledStatistics([statistics]), statistics.evaluation
@@ -51,15 +50,18 @@ def add_statistics(
     diverged_share = (
         min(diverged.value, 1) if diverged and diverged.value > PAUSE_ERRORS * diverged.error else 0
     )
-    reports = list_statistics(history[evaluation.round - 1 :]) if evaluation else []
+    gain, scheduled_steps = None, summary.counted_count * job.spec.local_steps
+    if evaluation and not may_hold_earlier_differences(job, evaluation):
+        reports = list_statistics(history[evaluation.round - 1 :])
+        gain = PooledStatistics([*reports, statistics]).estimate_gain()
     return replace(
         summary,
         statistics=statistics,
         train_loss=loss.value if loss else None,
         train_detail=LossDetail(error=loss.error if loss else 0.0, has_diverged=diverged_share >= 0.5),
         diverged_count=round(diverged_share * summary.counted_count),
-        gain=PooledStatistics([*reports, statistics]).estimate_gain(),
-        counted_steps=round(step_share.value * summary.counted_count * local_steps) if step_share else None,
+        gain=gain,
+        counted_steps=round(step_share.value * scheduled_steps) if step_share else None,
     )
 
 
@@ -126,9 +128,15 @@ def _describe_diverged_clients(job: JobDescriptor, history: Sequence[RoundSummar
     """A held-out loss that is not finite may be reported only once per evaluation interval."""
     for summary in reversed(history[-compute_evaluation_interval(job) :]):
         if summary.diverged_count:
+            statistics = summary.statistics
+            is_estimate = statistics is not None and (
+                statistics.noise_deviation > 0
+                or sum(sums.client_count for sums in statistics.set_sums) != summary.counted_count
+                or sum(sums.diverged_count for sums in statistics.set_sums) != summary.diverged_count
+            )
             return (
-                f"{summary.diverged_count:,} of {summary.counted_count:,} clients of round {summary.round} "
-                "reported a loss that is not finite"
+                f"{'about ' if is_estimate else ''}{summary.diverged_count:,} of {summary.counted_count:,} "
+                f"clients of round {summary.round} reported a loss that is not finite"
             )
     return None
 
@@ -137,12 +145,23 @@ def _describe_missing_work(rounds: Sequence[RoundStatistics]) -> str | None:
     """It reads only the released sums, so it costs no privacy budget."""
     share = None
     for size in list_window_sizes(len(rounds)):
-        share = PooledStatistics(rounds[-size:]).estimate_share("step_share")
+        pool = PooledStatistics(rounds[-size:])
+        share = pool.estimate_share("step_share")
         if share is None or share.error <= _TARGET_WORK_ERROR:
             break
-    if share is None or share.value > (radius := _WORK_ERRORS * share.error):
+    if share is None or not _is_near_zero(share, _MAX_WARNED_WORK_SHARE):
         return None
-    if (max_share := max(share.value, 0) + radius) > _MAX_WARNED_WORK_SHARE:
+    # A client with few chats has a small share of real steps, but has a training loss.
+    if (training_share := pool.estimate_training_share()) and not _is_near_zero(training_share, 1):
         return None
-    bound = f"at most {max_share:.0%}" if radius else "none"
-    return f"the updates hold no measurable work: {bound} of the recent steps ran on real examples"
+    bound = "none of the recent steps ran on real examples"
+    if share.error:
+        max_share = max(share.value, 0) + _WORK_ERRORS * share.error
+        bound = f"real examples filled at most {max_share:.0%} of the recent token budget"
+    return f"the updates hold no measurable work: {bound}"
+
+
+def _is_near_zero(share: Estimate, max_share: float) -> bool:
+    """Return whether `share` is within _WORK_ERRORS standard errors of 0, and as many below `max_share`."""
+    radius = _WORK_ERRORS * share.error
+    return share.value <= radius and max(share.value, 0) + radius <= max_share

@@ -68,8 +68,8 @@ def find_quality_problem(job: JobStatus) -> Problem | None:
     if job.quality.warning is None:
         return None
     fix = (
-        "Check the clients' logs, trainers and chats. A private job spends its budget meanwhile, "
-        f"so consider `fedlap job pause {job.job_id}`."
+        "Check the clients' logs, trainers and chats. If the trainers fail, "
+        f"`fedlap job pause {job.job_id}` saves a private job's budget."
     )
     return Problem("updates_failing", None, f"Job {job.job_id}: {job.quality.warning}.", fix, job.job_id)
 
