@@ -4,6 +4,9 @@
 
 **Cause.** A job with one evaluation set has one sum. At 100 of 200 clients, words that pass the range check weigh as much as about 1,000 clients at the clip.
 
+Without noise, a set below the minimum sum size is withheld. A forger in the only released set decides the pause, and one in either of two prevents it, because the lower score counts.
+`test_a_forger_does_not_decide_the_pause_while_sets_are_withheld` shows both, and is expected to fail.
+
 **Attempts.**
 
 - Three sets in that job. In the benchmark the forger then paused 0 of 3 healthy jobs instead of 3, and hid 0 of 3 rises instead of 3. But a set has about 67 clients in the whole fleet, so the operator
