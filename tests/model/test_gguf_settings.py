@@ -83,6 +83,19 @@ def test_setting_that_only_llama_cpp_applies_is_refused_except_by_a_running_jobs
     seed_base_file(tmp_path / "client", path)
     with pytest.raises(InvalidInputError, match=f"model.gguf: .*{message}"):
         import_checkpoint(path, compute_chunks_digest)
+
+
+@pytest.mark.xfail(strict=True, reason="the key is refused")  # OPEN
+def test_eos_token_ids_of_ollama_change_no_asset(checkpoint, tmp_path):
+    def add_token_ids(writer):
+        writer.add_array("tokenizer.ggml.eos_token_ids", [257, 256])
+
+    plain_path = write_gguf(checkpoint, tmp_path / "plain.gguf")
+    path = write_gguf(checkpoint, tmp_path / "model.gguf", change_writer=add_token_ids)
+
+    expected, actual = (import_checkpoint(x, compute_chunks_digest).layout.assets for x in (plain_path, path))
+
+    assert actual == expected
     with pytest.raises(InvalidInputError, match=f"model.gguf: .*{message}"):
         convert_to_directory(path, tmp_path / "model")
 

@@ -562,6 +562,17 @@ def test_false_target_flag_on_a_part_of_a_question_keeps_the_reply():
     assert parse_chat(json.dumps({"messages": [question, EXCHANGE[1]]}).encode(), 1).reply_indexes == [1]
 
 
+@pytest.mark.xfail(strict=True, reason="an unread false flag is lost input for any role")  # OPEN
+@pytest.mark.parametrize("flag", ["lossMask", "Train"])
+@pytest.mark.parametrize("role", ["system", "user", "tool"])
+def test_false_target_flag_in_another_spelling_skips_only_a_reply(flag, role):
+    context = {"role": role, "content": "Rooms", flag: False}
+
+    chat = parse_record(messages=[context, *EXCHANGE, EXCHANGE[0], EXCHANGE[1] | {flag: False}])
+
+    assert (chat.reply_indexes, chat.ignored_fields) == ([2], (flag,))
+
+
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be", "utf-32-le"])
 @pytest.mark.parametrize(("character_count", "separator"), [(5, "\n"), (90, ""), (9001, "\n")])
 def test_zero_filled_start_of_a_file_costs_no_chat(tmp_path, encoding, character_count, separator):
