@@ -16,4 +16,4 @@ classes and requires the file's ids; another test keeps the refusal of a file th
 **Scripts.** Both pass unchanged. The real SmolLM2 gives `1116, 33` for `"\n\n1"` on both paths, and still compiles.
 
 **Cost.** Jinja's path parses the file twice: 0.5 s of CPU time in place of 0.2 s for SmolLM2. Losses of `eval` and rehearsals change for text that the class split differently.
-An application that loads a safetensors export with `AutoTokenizer` still gets the class's steps.
+Exports kept the class, a regression with [its own fix](r6-new-export-tokenises-unlike-its-job.md).

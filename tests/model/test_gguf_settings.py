@@ -83,9 +83,10 @@ def test_setting_that_only_llama_cpp_applies_is_refused_except_by_a_running_jobs
     seed_base_file(tmp_path / "client", path)
     with pytest.raises(InvalidInputError, match=f"model.gguf: .*{message}"):
         import_checkpoint(path, compute_chunks_digest)
+    with pytest.raises(InvalidInputError, match=f"model.gguf: .*{message}"):
+        convert_to_directory(path, tmp_path / "model")
 
 
-@pytest.mark.xfail(strict=True, reason="the key is refused")  # OPEN
 def test_eos_token_ids_of_ollama_change_no_asset(checkpoint, tmp_path):
     def add_token_ids(writer):
         writer.add_array("tokenizer.ggml.eos_token_ids", [257, 256])
@@ -96,8 +97,6 @@ def test_eos_token_ids_of_ollama_change_no_asset(checkpoint, tmp_path):
     expected, actual = (import_checkpoint(x, compute_chunks_digest).layout.assets for x in (plain_path, path))
 
     assert actual == expected
-    with pytest.raises(InvalidInputError, match=f"model.gguf: .*{message}"):
-        convert_to_directory(path, tmp_path / "model")
 
 
 def test_settings_without_an_effect_are_accepted(convert_file):

@@ -562,7 +562,6 @@ def test_false_target_flag_on_a_part_of_a_question_keeps_the_reply():
     assert parse_chat(json.dumps({"messages": [question, EXCHANGE[1]]}).encode(), 1).reply_indexes == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="an unread false flag is lost input for any role")  # OPEN
 @pytest.mark.parametrize("flag", ["lossMask", "Train"])
 @pytest.mark.parametrize("role", ["system", "user", "tool"])
 def test_false_target_flag_in_another_spelling_skips_only_a_reply(flag, role):

@@ -12,6 +12,7 @@ from fedlap.training.encoding.client_encoder import ClientEncoder
 from fedlap.training.encoding.compiled_template import TABLE_FILE_NAME
 from fedlap.training.pytorch.causal_model import load_encoder
 from tests.support.checkpoints import create_checkpoint, create_messages
+from tests.support.gguf_files import write_gguf
 from tests.support.imported_job import ImportedJob
 from tests.training.test_compiled_template import encode_chat
 
@@ -56,7 +57,6 @@ def assert_export_tokens(job, export):
         assert trained_ids == token_ids[: len(trained_ids)] and trained_ids[-1] == tokenizer.eos_token_id
 
 
-@pytest.mark.xfail(strict=True, reason="the export's class replaces the steps of tokenizer.json")  # OPEN
 @pytest.mark.parametrize(
     ("family", "create_definition", "tokenizer_class", "is_normalized"),
     [
@@ -77,6 +77,7 @@ def test_export_tokenises_as_its_job_and_is_imported_unchanged(
 
     assert_export_tokens(job, export)
     assert (export / TABLE_FILE_NAME).is_file()
+    assert load_encoder(export, 256).template.stop_token_ids == [257]
     assert ImportedJob(export, tmp_path / "next").descriptor.layout.assets == job.descriptor.layout.assets
     if family != "qwen2":
         assert (export / "tokenizer.json").read_bytes() == (source / "tokenizer.json").read_bytes()
@@ -99,5 +100,13 @@ def test_export_of_a_job_with_unaligned_assets_tokenises_as_the_job(tmp_path, mo
     )
     source = create_checkpoint(tmp_path / "source")
     job = ImportedJob(write_tokenizer(source, create_legacy_definition(), "LlamaTokenizer"), tmp_path)
+
+    assert_export_tokens(job, job.export_version(0, tmp_path / "export"))
+
+
+@pytest.mark.xfail(strict=True, reason="Transformers forces Qwen2Tokenizer, whose NFC llama.cpp lacks")
+def test_directory_export_of_a_qwen2_gguf_job_tokenises_as_the_job(tmp_path):
+    path = write_gguf(create_checkpoint(tmp_path / "source", "qwen2"), tmp_path / "model.gguf")
+    job = ImportedJob(path, tmp_path)
 
     assert_export_tokens(job, job.export_version(0, tmp_path / "export"))

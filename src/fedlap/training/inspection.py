@@ -10,6 +10,7 @@ import numpy as np
 import torch
 
 from fedlap.model.assets import GENERATION_CONFIG_FILE_NAME
+from fedlap.model.gguf.values import GgufValues
 from fedlap.model.importer import Inspection
 from fedlap.model.tensor_file import StoredTensor
 from fedlap.protocol.errors import FedlapError, InvalidInputError, describe_error
@@ -19,6 +20,7 @@ from fedlap.training.chats.formats import Chat
 from fedlap.training.encoding.chat_encoder import ChatEncoder
 from fedlap.training.encoding.compiled_template import TABLE_FILE_NAME
 from fedlap.training.encoding.examples import Example
+from fedlap.training.encoding.export_tokenizer import align_export_tokenizer
 from fedlap.training.encoding.template_compiler import compile_template
 from fedlap.training.encoding.tokenizer import require_same_tokens
 from fedlap.training.pytorch.causal_model import (
@@ -59,6 +61,10 @@ def inspect_model(assets: Mapping[str, bytes], tensors: Sequence[StoredTensor]) 
         layers = _group_layer_tensors(names)
         encoder = load_encoder(directory, _TRIAL_LENGTH)
         require_same_tokens(directory, encoder.template.tokenizer)
+        # The tokens of a GGUF file are those of llama.cpp, which loads its exports.
+        is_gguf = any(isinstance(tensor.source, GgufValues) for tensor in tensors)
+        if not is_gguf and (tokenizer_files := align_export_tokenizer(directory)):
+            assets, encoder = {**assets, **tokenizer_files}, load_encoder(directory, _TRIAL_LENGTH)
         model = StoredModel(
             directory, torch.float32, mapped_tensors := map_tensors(tensors), must_use_all=True
         )

@@ -26,7 +26,7 @@ _KNOWN_KEY = re.compile(
     r"|finetuned))"
     r"|tokenizer\.(?:chat_template(?:s|\..+)?|huggingface\.json)"
     r"|tokenizer\.ggml\.(?:model|pre|tokens|token_type|scores|merges|\w+_token_id|add_(?:bos|sep|unknown|padding)_token"
-    r"|add_space_prefix|remove_extra_whitespaces|clean_spaces|normalizer\.nfc)"
+    r"|add_space_prefix|remove_extra_whitespaces|clean_spaces|normalizer\.nfc|eos_token_ids)"
 )
 _NEUTRAL_VALUES = {
     "ARCH.attention.causal": True,

@@ -115,8 +115,6 @@ def _read_content(fields: Fields, role: str) -> tuple[list[str], list[str], str 
         if isinstance(values, str):
             texts.append(values)
             continue
-        if role != "assistant":  # Such a part is never a target.
-            values = {name: value for name, value in values.items() if value is not False}
         part = fields.open_child(values)
         part_type = part.take_value(str, "type") or "text"
         if role == "assistant" and (part_type in _REASONING_TYPES or part.take_value(bool, "thought")):
@@ -133,6 +131,7 @@ def _read_turn(record: Fields, values: _Object) -> _Turn:
     role_name = (fields.take_value(str, "role", "from") or "").strip().lower()
     if (role := _ROLES.get(role_name)) is None:
         raise ValueError("`role` must be one of system, developer, user, assistant, tool")
+    fields.can_be_target = role == "assistant"
     calls = fields.take_value(_Object | list[_Object], "tool_calls", "function_call") or []
     refusal = fields.take_value(str, "refusal")
     if not ("content" in values or "value" in values or calls or refusal):

@@ -112,6 +112,8 @@ class Fields:
         self.unread = dict(values)
         self._is_strict = is_strict
         self._is_dialogue = parent is not None or any(values.get(name) for name in DIALOGUE_NAMES)
+        self.can_be_target: bool = parent.can_be_target if parent else True
+        """False for a message that is not the assistant's, and for its parts."""
         self._requested_names: set[str] = set()
         self._children: list[Fields] = []
         self._read_texts: list[tuple[str, bool]] = parent._read_texts if parent else []
@@ -152,7 +154,8 @@ class Fields:
             if not leaves or _is_metadata(key, value, self._is_dialogue):
                 continue
             if value is False:
-                yield name, key in TARGET_FLAGS  # An unread one would leave its text a target.
+                # An unread target flag would leave its text a target.
+                yield name, self.can_be_target and key in TARGET_FLAGS
             elif self._is_strict:
                 yield name, True
             elif not all(self._is_copy(key, leaf) for leaf in leaves):

@@ -133,8 +133,9 @@ class ChatTemplate:
             THINK_START,
             THINK_END,
         }
-        known_ids = {*eos_token_ids, tokenizer.eos_token_id} & set(tokenizer.added_tokens_decoder)
-        self._stop_tokens = set(tokenizer.convert_ids_to_tokens(sorted(known_ids)))
+        # convert_ids_to_tokens would apply the normaliser to a token with the flag `normalized`.
+        stop_ids, added_tokens = {*eos_token_ids, tokenizer.eos_token_id}, tokenizer.added_tokens_decoder
+        self._stop_tokens = {token.content for index, token in added_tokens.items() if index in stop_ids}
         self._text_ending = self._probe_ending({"content": _PROBE_TEXT}, "user")
         try:
             self._call_ending = self._probe_ending({"content": "", "tool_calls": [_PROBE_CALL]}, "tool")
