@@ -1403,6 +1403,11 @@ components:
           - {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
           - {type: 'null'}
           default: null
+        compiled_template:
+          anyOf:
+          - {type: string}
+          - {type: 'null'}
+          default: null
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
       required: [spec]
     ImportedModel:
@@ -1517,7 +1522,7 @@ components:
           default: null
       required: [total_epsilon, budget_period, client_count]
     RemainingBudget:
-      description: Jobs that have not ended count with what they reserve.
+      description: Running and queued jobs count with what they reserve.
       type: object
       properties:
         period:

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from fedlap.model.history import create_comparison
 from fedlap.operations.job_control.jobs import download_chain, ignore_progress
 from fedlap.storage.blobs import BlobStore
@@ -39,7 +37,6 @@ async def read_table(job_id):
     return path.read_bytes() if (path := Path(job_id, TABLE_FILE_NAME)).exists() else None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an import compiles the template")
 async def test_continuation_has_the_table_of_an_import_and_stays_comparable(cluster, monkeypatch):
     origin_id = await submit_job_without_table(monkeypatch)
     options = ("--from", origin_id, "--idempotency-key", "next")

@@ -10,6 +10,7 @@ from fedlap.cli.options import (
     JsonOption,
     ProfileOption,
     PromptsOption,
+    compile_origin_template,
     inspect_model,
     print_result,
     require_extra,
@@ -54,7 +55,12 @@ def validate_job(
             require_eligible_clients(spec, clients)
         typer.echo(format_eligible_clients(spec, clients), err=as_json)
     if origin is not None:
-        job = run_operator_call(profile, lambda client: validate_continuation(client, job_file, origin))
+        job = run_operator_call(
+            profile,
+            lambda client: validate_continuation(
+                client, job_file, origin, compile_template=compile_origin_template
+            ),
+        )
         return print_result(job, format_descriptor, as_json)
     if spec.kind == "evaluation":
         job = run_operator_call(profile, lambda client: validate_evaluation(client, job_file))
@@ -101,6 +107,7 @@ def submit_job(
                 inspect_model,
                 idempotency_key=idempotency_key,
                 after_job_id=after_job_id,
+                compile_template=compile_origin_template,
             ),
         )
     typer.echo(f"Privacy: {escape_text(status.privacy)}", err=True)

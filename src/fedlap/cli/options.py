@@ -151,3 +151,10 @@ def inspect_model(assets: Mapping[str, bytes], tensors: "Sequence[StoredTensor]"
     from fedlap.training import inspection
 
     return inspection.inspect_model(assets, tensors)
+
+
+def compile_origin_template(directory: Path) -> bytes:
+    require_extra("train", "transformers")
+    from fedlap.training import continued_template
+
+    return continued_template.compile_origin_template(directory)

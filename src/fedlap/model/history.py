@@ -12,7 +12,7 @@ from fedlap.codec.patch import apply_patch
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import Comparison
-from fedlap.protocol.layout import ModelBase, ModelLayout
+from fedlap.protocol.layout import TABLE_FILE_NAME, ModelBase, ModelLayout
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.privacy import STRIPE_COUNT
@@ -71,7 +71,9 @@ def create_comparison(
 
     def describe_layout(layout: ModelLayout) -> object:
         tensors = [[(item.name, item.shape) for item in block.tensors] for block in layout.blocks]
-        return layout.dtype, tensors, {asset.digest for asset in layout.client_assets}
+        # The table follows from the other assets, and a continuation may have added it.
+        digests = {asset.digest for asset in layout.client_assets if asset.file_name != TABLE_FILE_NAME}
+        return layout.dtype, tensors, digests
 
     if describe_layout(old.layout) != describe_layout(new.layout):
         raise InvalidInputError(

@@ -8,7 +8,7 @@ BUDGETS_PATH = "/operator/v1/budgets"  # GET ?period=NAME&period=NAME -> Budgets
 
 
 class RemainingBudget(msgspec.Struct, frozen=True):
-    """Jobs that have not ended count with what they reserve."""
+    """Running and queued jobs count with what they reserve."""
 
     period: str | None
     """None without a budget period."""

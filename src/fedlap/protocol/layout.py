@@ -11,6 +11,8 @@ BlockDtype = Literal["bfloat16", "float16"]
 GgufType = Literal["F32", "F16", "BF16", "Q4_0", "Q4_1", "Q5_0", "Q5_1", "Q8_0", "Q4_K", "Q5_K", "Q6_K"]
 FROZEN_FILE_NAME = "frozen.safetensors"
 """The asset that holds every tensor outside the blocks."""
+TABLE_FILE_NAME = "fedlap_template.json"
+"""The asset that holds the compiled chat template."""
 BYTES_PER_PARAMETER = 2
 MAX_BLOCK_PARAMETERS = 2**31 - 1
 MAX_BLOCK_COUNT = 1024

@@ -38,6 +38,7 @@ from fedlap.protocol.accountability import Actor
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
+from fedlap.protocol.layout import TABLE_FILE_NAME, Asset
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, VersionReference, list_blob_sizes
@@ -52,6 +53,8 @@ class _CheckedJob:
     model: ImportedModel
     sources: list[tuple[ManifestChain, int]]
     """The versions of other jobs whose blocks it needs."""
+    added_table: bytes | None
+    """The content of an asset of `model` that its origin lacks."""
 
     def list_blob_sizes(self) -> dict[str, int]:
         comparison, blocks = self.descriptor.comparison, self.model.layout.blocks
@@ -81,6 +84,8 @@ class Submission:
             raise InvalidInputError("a submission needs exactly one of model and origin")
         elif message.batch_id is not None:
             raise InvalidInputError("only an evaluation can have a batch_id")
+        if message.compiled_template is not None and message.origin is None:
+            raise InvalidInputError("only a submission with an origin can have a compiled_template")
         self._message = message
         self._leader = leader
         self._store = leader.store
@@ -98,6 +103,11 @@ class Submission:
         sources = [await self._load_version(name) for name in names]
         model = create_continued_model(*sources[-1]) if sources else message.model
         assert model is not None
+        added_table, assets = None, model.layout.assets
+        if message.compiled_template and all(asset.file_name != TABLE_FILE_NAME for asset in assets):
+            added_table = message.compiled_template.encode()
+            table_asset = Asset(TABLE_FILE_NAME, compute_digest(added_table), len(added_table))
+            model = replace(model, layout=replace(model.layout, assets=(*assets, table_asset)))
         _check_layout(model)
         if eligibility := message.spec.eligibility:
             if message.spec.fleet_size is None:
@@ -107,7 +117,7 @@ class Submission:
         if message.spec.kind == "evaluation":
             descriptor = replace(descriptor, comparison=create_comparison(*sources[0], *sources[1]))
         planned = (await self._plan_job(descriptor)).job
-        job = _CheckedJob(descriptor, planned, model, sources)
+        job = _CheckedJob(descriptor, planned, model, sources, added_table)
         state, blob_sizes = self._store.state, job.list_blob_sizes()
         with retention.track_submission(message):
             surplus_jobs = retention.list_surplus_jobs(state, message.spec.kind)
@@ -212,6 +222,8 @@ class Submission:
     async def _store_model(self, job: _CheckedJob) -> None:
         """Verify each blob. An origin's blocks keep their digests, so clients reuse them."""
         blobs = self._blobs
+        if job.added_table is not None:
+            await blobs.write_blob(job.added_table, STAGING_PIN_SECONDS)
         for chain, version in job.sources:
             for block, digest in enumerate(chain.manifests[version].blocks):
                 if not await asyncio.to_thread(blobs.store.verify_blob, digest):

@@ -50,9 +50,13 @@ def require_model(path: Path, model: str | None) -> str:
     return model
 
 
+def has_custom_trainer(path: Path) -> bool:
+    return load_toml_file(path, _JobFile).trainer == "custom"
+
+
 def import_job_model(path: Path, write_blob: WriteBlob, inspect_model: InspectModel | None) -> ImportedModel:
     """Import the model of the job file `path`. `inspect_model` checks it, unless the trainer is custom."""
-    is_custom = load_toml_file(path, _JobFile).trainer == "custom"
+    is_custom = has_custom_trainer(path)
     model = require_model(path, load_job_file(path)[1])
     return import_checkpoint(model, write_blob, None if is_custom else inspect_model)
 

@@ -23,6 +23,7 @@ from fedlap.operations.job_control.job_file import (
     parse_version_reference,
     require_model,
 )
+from fedlap.operations.job_control.origin_template import CompileTemplate, compile_missing_template
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
@@ -105,9 +106,13 @@ async def get_cluster_policy(
         return None  # The cluster has no key holders.
 
 
-async def validate_continuation(client: OperatorClient, path: Path, origin: str) -> JobDescriptor:
+async def validate_continuation(
+    client: OperatorClient, path: Path, origin: str, *, compile_template: CompileTemplate | None = None
+) -> JobDescriptor:
     """Return the job in `path` as it would run if it were submitted with `origin`."""
-    return await _check_job_file(client, path, VersionReference(*parse_version_reference(origin)))
+    reference = VersionReference(*parse_version_reference(origin))
+    table = await compile_missing_template(client, path, reference.job_id, compile_template)
+    return await _check_job_file(client, path, reference, table)
 
 
 async def validate_evaluation(client: OperatorClient, path: Path) -> JobDescriptor:
@@ -116,9 +121,11 @@ async def validate_evaluation(client: OperatorClient, path: Path) -> JobDescript
 
 
 async def _check_job_file(
-    client: OperatorClient, path: Path, origin: VersionReference | None
+    client: OperatorClient, path: Path, origin: VersionReference | None, table: str | None = None
 ) -> JobDescriptor:
-    submission = JobSubmission(f"job-{secrets.token_hex(8)}", load_job_file(path)[0], origin=origin)
+    submission = JobSubmission(
+        f"job-{secrets.token_hex(8)}", load_job_file(path)[0], origin=origin, compiled_template=table
+    )
     check = await client.check_submission(submission)
     assert check.descriptor is not None
     return replace(check.descriptor, job_id=UNSUBMITTED_JOB_ID)
@@ -133,10 +140,12 @@ async def submit_job_file(
     *,
     idempotency_key: str | None = None,
     after_job_id: str | None = None,
+    compile_template: CompileTemplate | None = None,
 ) -> JobStatus:
     """Submit the job in `path`. It starts from the version `origin` if given, else from the file's model.
 
-    For the shipped trainer, pass fedlap.training.inspection.inspect_model as `inspect_model`.
+    For the shipped trainer, pass fedlap.training.inspection.inspect_model as `inspect_model`, and with an
+    `origin` fedlap.training.continued_template.compile_origin_template as `compile_template`.
     A repetition with the same `idempotency_key` returns the status of the first job, and creates none.
     The job stays queued until `after_job_id` and the job of `origin` have ended.
     An `origin` without @VERSION means the job's last version, and is refused until that job has ended.
@@ -146,8 +155,11 @@ async def submit_job_file(
     job_id = f"job-{secrets.token_hex(4)}"
     if origin is not None:
         reference = VersionReference(*parse_version_reference(origin))
+        table = await compile_missing_template(client, path, reference.job_id, compile_template)
         return await client.submit_job(
-            JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id)
+            JobSubmission(
+                job_id, spec, None, reference, idempotency_key, after_job_id, compiled_template=table
+            )
         )
     if spec.kind == "evaluation":
         return await client.submit_job(JobSubmission(job_id, spec, None, None, idempotency_key, after_job_id))

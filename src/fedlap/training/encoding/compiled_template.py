@@ -10,11 +10,11 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from fedlap.protocol.layout import TABLE_FILE_NAME as TABLE_FILE_NAME
 from fedlap.training.chats.formats import SYSTEM_ROLES, Message
 from fedlap.training.encoding.bounded_tokenizer import BoundedTokenizer
 from fedlap.training.encoding.replies import RenderedReply, UnsupportedReplyError
 
-TABLE_FILE_NAME = "fedlap_template.json"
 CONTROL_TEXT = re.compile(r"</?(?:think|tool_call|tool_response)>|/(?:think|no_?think|system_override)")
 """Text to which published templates react. The client defines it, so an operator cannot search for a word."""
 MAX_PLAIN_CHAT_CHARACTERS = 2**20
