@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from fedlap.model.history import create_comparison
 from fedlap.operations.job_control.jobs import download_chain, ignore_progress
 from fedlap.storage.blobs import BlobStore
@@ -56,3 +58,13 @@ async def test_continuation_for_a_custom_trainer_gets_no_table(cluster, monkeypa
     Path("job.toml").write_text(JOB_TEXT + 'trainer = "custom"')
 
     assert await read_table(await submit_and_cancel("--from", origin_id)) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluation takes the candidate's assets")
+async def test_evaluation_of_a_candidate_without_a_table_has_one(cluster, monkeypatch):
+    job_id = await submit_job_without_table(monkeypatch)
+    Path("job.toml").write_text(
+        f'kind = "evaluation"\nbaseline = "{job_id}@0"\ncandidate = "{job_id}@0"\nclients_per_round = 2\n'
+    )
+
+    assert TABLE_FILE_NAME in await run_command("job", "validate", "job.toml", "--json")
