@@ -75,9 +75,9 @@ async def test_a_pause_or_a_change_of_leader_in_the_last_round_keeps_the_losses_
             elif is_leader_changed:
                 raise OSError("injected failure, which ends the leader's epoch")
 
-    async def fail_during_pause(runner):
+    async def fail_during_pause(runner, *arguments):
         with contextlib.suppress(ConflictError):
-            await run_rounds(runner)
+            await run_rounds(runner, *arguments)
         if runner.job.phase == "paused":
             failures.append("paused")
             if is_leader_changed:
