@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import ssl
+from pathlib import Path
 
 import pytest
 from aiohttp import web
@@ -135,6 +136,37 @@ async def test_suspended_download_stays_until_its_job_ends_or_the_disk_is_full(t
             with pytest.raises(OSError, match="No space"):
                 await store.run_in_order(fail_to_write)
     assert not path.exists()
+
+
+@pytest.mark.xfail(strict=True, reason="R6X ENOSPC deletes the running download")
+async def test_running_download_continues_in_the_space_of_a_suspended_one(tmp_path, monkeypatch):
+    def open_on_full_disk(path, mode="r", *arguments, **options):
+        file = open_file(path, mode, *arguments, **options)
+        if mode == "ab" and list(path.parent.glob("body.*")):
+            with file:
+                file.write(CONTENT[:100])
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return file
+
+    open_file = Path.open
+    with DiskStore(tmp_path) as store:
+        await (await store.open_download(replace(DOWNLOAD, digest="0" * 64))).write(b"another base")
+        sink = await store.open_download(DOWNLOAD)
+        assert list((tmp_path / "download").glob("body.*"))
+        monkeypatch.setattr(Path, "open", open_on_full_disk)
+        await sink.write(CONTENT)
+        await sink.finish()
+        assert store.get_blob_digests() == {ASSET.digest}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job is stored only at its first install")
+def test_job_without_an_install_lists_its_missing_asset_after_a_restart():
+    driver = Driver(create_asset_chain())
+    driver.stored_job = None
+    start_download(driver).get_running(ops.FetchBlob)
+    driver.blobs.add((chain := create_chain(0, job_id="second")).descriptor_digest)
+    invite_client(driver.start(), chain)
+    assert any(ASSET.digest in job.blob_digests for job in driver.record.inactive_jobs)
 
 
 def test_inactive_job_lists_its_missing_asset():

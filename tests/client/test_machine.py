@@ -110,6 +110,7 @@ def test_resync_after_a_stale_update_survives_a_kill(unfinished_type: type) -> N
     assert not driver.record.stale_blocks
 
 
+@pytest.mark.xfail(strict=True, reason="R6X the queried outcome repeats the resync")
 def test_resync_after_a_stale_update_survives_a_full_disk_and_a_kill() -> None:
     driver = start_measured_client()
     driver.announce(4, {5: None})
@@ -125,9 +126,8 @@ def test_resync_after_a_stale_update_survives_a_full_disk_and_a_kill() -> None:
     driver.end(ops.SendUpdate, UploadReply("stale", "i0"))  # The query for the outcome.
     block = driver.chain.descriptor.get_block(5)
     assert ("full", block) in list_downloads(driver)
-    # The record causes one resync, and the answer for the update that was not yet deleted causes another.
-    *resyncs, start = driver.list_actions(events.ResyncFinished | events.TrainingStarted)
-    assert ([item.blocks for item in resyncs], start.round) == ([(block,), (block,)], 8)
+    resync, start = driver.list_actions(events.ResyncFinished | events.TrainingStarted)
+    assert (resync.blocks, start.round) == ((block,), 8)
 
 
 def test_blobs_that_a_load_is_reading_outlive_later_versions() -> None:

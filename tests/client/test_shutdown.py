@@ -5,6 +5,8 @@ import subprocess
 import sys
 import threading
 
+import pytest
+
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -36,12 +38,18 @@ def multiply_matrices():
 matrix, step_event, thread = torch.ones(256, 256), threading.Event(), WorkerThread("trainer")
 thread.submit(multiply_matrices)
 step_event.wait()
-assert not thread.stop_thread()
 """
 
 
 def test_process_exits_normally_during_an_abandoned_pytorch_call() -> None:
-    subprocess.run([sys.executable, "-c", BUSY_TRAINER_PROGRAM], check=True, timeout=120)
+    program = BUSY_TRAINER_PROGRAM + "assert not thread.stop_thread()"
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+
+
+@pytest.mark.xfail(strict=True, reason="R6X the exit handler knows only stopped threads")
+def test_process_exits_normally_while_a_running_client_has_pytorch_calls() -> None:
+    program = BUSY_TRAINER_PROGRAM + "thread.submit(multiply_matrices)"
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
 
 
 async def test_event_loop_runs_while_a_cancelled_client_waits_for_its_step(job: TinyJob) -> None:

@@ -8,12 +8,14 @@ from types import SimpleNamespace
 import pytest
 
 from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.signatures import ExportSigner
 from fedlap.coordinator.state.store import StateStore
 from fedlap.model import provenance
 from fedlap.model.gguf.exporter import GgufExporter
 from fedlap.model.importer import import_checkpoint
 from fedlap.operations.exports.gguf_export import export_gguf
 from fedlap.operations.job_control.jobs import export_job
+from fedlap.protocol.accountability import FileRequest
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import ConflictError, InvalidInputError
 from fedlap.protocol.operator_messages import JobSubmission
@@ -116,6 +118,28 @@ async def test_rebuild_writes_no_file_and_runs_outside_the_leader_s_process(
         monkeypatch.setenv("TMPDIR", str(tmp_path / "missing"))
         file = await export_gguf(alice, "job", tmp_path / "delta", matrix_type=matrix_type, as_delta=True)
     assert file.is_signed and len(exporters) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="R6X a failed rebuild never expires")
+async def test_unread_error_of_a_rebuild_expires(monkeypatch):
+    async def fail_rebuild(*arguments):
+        tasks.append(asyncio.current_task())
+        await failure_event.wait()
+        raise ConflictError(f"rebuild {len(tasks)} failed")
+
+    signer, tasks, failure_event, timers = ExportSigner(None, None), [], asyncio.Event(), []
+    monkeypatch.setattr(signer, "_sign_digest", lambda digest: "signature")
+    monkeypatch.setattr(signer, "_rebuild_file", fail_rebuild)
+    arguments = None, SimpleNamespace(latest_version=0, manifest_digests=["manifest"]), 0, None, "digest"
+    assert (await signer.sign_file(*arguments, FileRequest(wait_seconds=0))).is_pending
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio.get_running_loop(), "call_later", lambda _, *timer: timers.append(timer))
+        failure_event.set()
+        await asyncio.wait(tasks)
+    for callback, *callback_arguments in timers:
+        callback(*callback_arguments)
+    with pytest.raises(ConflictError, match="rebuild 2"):
+        await signer.sign_file(*arguments, FileRequest())
 
 
 async def test_killed_rebuild_fails_only_its_request(tmp_path, node_directory, monkeypatch):
