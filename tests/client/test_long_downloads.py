@@ -138,7 +138,6 @@ async def test_suspended_download_stays_until_its_job_ends_or_the_disk_is_full(t
     assert not path.exists()
 
 
-@pytest.mark.xfail(strict=True, reason="R6X ENOSPC deletes the running download")
 async def test_running_download_continues_in_the_space_of_a_suspended_one(tmp_path, monkeypatch):
     def open_on_full_disk(path, mode="r", *arguments, **options):
         file = open_file(path, mode, *arguments, **options)
@@ -159,13 +158,18 @@ async def test_running_download_continues_in_the_space_of_a_suspended_one(tmp_pa
         assert store.get_blob_digests() == {ASSET.digest}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job is stored only at its first install")
-def test_job_without_an_install_lists_its_missing_asset_after_a_restart():
-    driver = Driver(create_asset_chain())
-    driver.stored_job = None
-    start_download(driver).get_running(ops.FetchBlob)
-    driver.blobs.add((chain := create_chain(0, job_id="second")).descriptor_digest)
+RESTART_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a job is stored only at its first install"
+)
+
+
+@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=RESTART_XFAIL)])
+def test_job_without_an_install_lists_its_missing_asset(has_restart):
+    driver, chain = Driver(other_chain := create_chain(0, job_id="second")), create_asset_chain()
+    driver.manual_types += (ops.FetchBlob,)
+    driver.blobs.add(chain.descriptor_digest)
     invite_client(driver.start(), chain)
+    invite_client(driver.start() if has_restart else driver, other_chain)
     assert any(ASSET.digest in job.blob_digests for job in driver.record.inactive_jobs)
 
 

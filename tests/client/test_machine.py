@@ -110,7 +110,6 @@ def test_resync_after_a_stale_update_survives_a_kill(unfinished_type: type) -> N
     assert not driver.record.stale_blocks
 
 
-@pytest.mark.xfail(strict=True, reason="R6X the queried outcome repeats the resync")
 def test_resync_after_a_stale_update_survives_a_full_disk_and_a_kill() -> None:
     driver = start_measured_client()
     driver.announce(4, {5: None})

@@ -5,8 +5,6 @@ import subprocess
 import sys
 import threading
 
-import pytest
-
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -46,7 +44,6 @@ def test_process_exits_normally_during_an_abandoned_pytorch_call() -> None:
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
 
 
-@pytest.mark.xfail(strict=True, reason="R6X the exit handler knows only stopped threads")
 def test_process_exits_normally_while_a_running_client_has_pytorch_calls() -> None:
     program = BUSY_TRAINER_PROGRAM + "thread.submit(multiply_matrices)"
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)

@@ -120,7 +120,6 @@ async def test_rebuild_writes_no_file_and_runs_outside_the_leader_s_process(
     assert file.is_signed and len(exporters) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="R6X a failed rebuild never expires")
 async def test_unread_error_of_a_rebuild_expires(monkeypatch):
     async def fail_rebuild(*arguments):
         tasks.append(asyncio.current_task())

@@ -5,7 +5,6 @@ import ctypes
 import queue
 import threading
 import time
-import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
@@ -15,7 +14,8 @@ ResultT = TypeVar("ResultT")
 
 _EXIT_TIMEOUT_SECONDS = 30.0
 
-_stopped_threads: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+_running_threads: dict[threading.Thread, queue.SimpleQueue[Callable[[], None] | None]] = {}
+_exit_event = threading.Event()
 
 
 @atexit.register
@@ -26,8 +26,10 @@ def _end_abandoned_calls() -> None:
     pthread_exit, which aborts the process if the stack has C++ frames, as in PyTorch.
     """
     deadline = time.monotonic() + _EXIT_TIMEOUT_SECONDS
-    threads = [thread for thread in _stopped_threads if thread.is_alive()]
-    for thread in threads:
+    _exit_event.set()
+    threads = _running_threads.copy()
+    for thread, calls in threads.items():
+        calls.put(None)
         ctypes.pythonapi.PyThreadState_SetAsyncExc(
             ctypes.c_ulong(thread.ident or 0), ctypes.py_object(SystemExit)
         )
@@ -60,15 +62,18 @@ class WorkerThread:
     def stop_thread(self, timeout_seconds: float | None = 0.0) -> bool:
         """End the thread after the submitted calls. Return whether it has ended within `timeout_seconds`."""
         self._calls.put(None)
-        _stopped_threads.add(self._thread)
         if self._thread.ident is not None:
             self._thread.join(timeout_seconds)
         return not self._thread.is_alive()
 
     def _run_calls(self) -> None:
-        while (call := self._calls.get()) is not None:
-            call()
-            del call  # It references the result, which can be as large as a block.
+        try:
+            _running_threads[self._thread] = self._calls
+            while (call := self._calls.get()) is not None and not _exit_event.is_set():
+                call()
+                del call  # It references the result, which can be as large as a block.
+        finally:
+            del _running_threads[self._thread]
 
 
 def submit_to_new_thread(name: str, function: Callable[[], ResultT]) -> Future[ResultT]:

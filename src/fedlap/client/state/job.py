@@ -72,6 +72,8 @@ class JobState:
         self._uploads: list[Upload] = []
         self._unanswered_rounds = set(unanswered_rounds)
         """Those without an upload that could query the outcome. Each counts as stale once it is committed."""
+        self._resynced_rounds: set[int] = set()
+        """Committed rounds whose block was stale when their update was restored. One resync covers both."""
         self._restoration: ops.LoadUpdates | None = None
         self.contributed_rounds = stored_job.contributed_rounds
         self._is_next_version_expected = False
@@ -239,7 +241,7 @@ class JobState:
         )
 
     def apply_answer(self, update: PendingUpdate, reply: UploadReply) -> None:
-        if reply.status == "stale":
+        if reply.status == "stale" and update.round not in self._resynced_rounds:
             self._start_resync("stale", [update.block])
         elif reply.status == "invalid":
             logger.warning("round %d's update is invalid (%s): %s", update.round, reply.reason, reply.message)
@@ -386,6 +388,13 @@ class JobState:
             if update.job_id not in self._inactive_jobs
         ]
         self._unanswered_rounds -= {item.round for item in self._uploads if item.delivery}
+        self._resynced_rounds = {
+            update.round
+            for update in updates
+            if update.job_id == job_id
+            and update.round <= self.announced_version
+            and update.block in self.sync.stale_blocks
+        }
 
     def _find_discard_reason(self, round_number: int, result: TrainedRound) -> events.DiscardReason | None:
         if self.compute.is_tainted(round_number):

@@ -1,5 +1,6 @@
 """The unfinished downloads on disk."""
 
+import errno
 from collections.abc import Awaitable, Callable, Container
 from pathlib import Path
 
@@ -28,10 +29,12 @@ class SuspendedBodies:
         for path in sorted(self._list_paths(), key=lambda path: -path.stat().st_size)[_MAX_SUSPENDED_COUNT:]:
             path.unlink()
 
-    def retain_bodies(self, digests: Container[str]) -> None:
-        for path in self._list_paths():
-            if path.name.split(".")[1] not in digests:
-                path.unlink()
+    def retain_bodies(self, digests: Container[str]) -> int:
+        """Delete the bodies of all other digests, and return their number."""
+        paths = [path for path in self._list_paths() if path.name.split(".")[1] not in digests]
+        for path in paths:
+            path.unlink()
+        return len(paths)
 
     def _get_path(self, download: Download) -> Path:
         return self._body_path.with_name(f"body.{download.digest}.{download.path.rpartition('/')[2]}")
@@ -48,10 +51,10 @@ class FileSink:
     ) -> None:
         """`run_in_order` calls a function on the thread that changes `files`."""
         self.download = download
-        self.size_bytes = path.stat().st_size if path.exists() else 0
         self._files = files
         self._run_in_order = run_in_order
         self._path = path
+        self.size_bytes = self._get_file_size()
         self._buffer = bytearray()
 
     async def write(self, data: bytes) -> None:
@@ -74,13 +77,27 @@ class FileSink:
 
     def append_to_file(self, data: bytearray) -> None:
         try:
-            with self._path.open("ab") as file:
-                file.write(data)
+            self._append_with_eviction(data)
         except OSError:
             # An unknown part of `data` is missing, so the download starts again.
             self.size_bytes, self._buffer = 0, bytearray()
             self._path.unlink(missing_ok=True)
             raise
+
+    def _append_with_eviction(self, data: bytearray) -> None:
+        """If the disk is full, delete the suspended bodies and append the rest of `data`."""
+        offset = self._get_file_size()
+        try:
+            with self._path.open("ab") as file:
+                file.write(data)
+        except OSError as error:
+            is_disk_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            if not (is_disk_full and SuspendedBodies(self._path).retain_bodies(())):
+                raise
+            self._append_with_eviction(data[self._get_file_size() - offset :])
+
+    def _get_file_size(self) -> int:
+        return self._path.stat().st_size if self._path.exists() else 0
 
     def _build_blob(self, tail: bytearray) -> None:
         download = self.download

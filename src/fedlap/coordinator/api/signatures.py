@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,6 +24,8 @@ from fedlap.security.signing_keys import KeyPair
 logger = logging.getLogger(__name__)
 
 _MAX_CACHED_FILES = 64
+_ERROR_RETENTION_SECONDS = 5.0
+"""How long the error of a rebuild is kept for a caller that is between two requests."""
 
 
 class _SignedFile(NamedTuple):
@@ -71,7 +74,7 @@ class ExportSigner:
                 task = self._files[key] = asyncio.create_task(
                     self._rebuild_file(leader, job, version, request)
                 )
-                task.add_done_callback(lambda item: item.cancelled() or item.exception())
+                task.add_done_callback(partial(self._schedule_error_expiry, key))
                 running_tasks = [task]
             await asyncio.wait(running_tasks, timeout=request.wait_seconds)
             if request.wait_seconds is not None and not (task and task.done()):
@@ -88,6 +91,14 @@ class ExportSigner:
             leader, actor, job, *(f"file {item} as version {version}" for item in digests)
         )
         return file.reply
+
+    def _schedule_error_expiry(self, key: tuple[str, FileRequest], task: asyncio.Task[_SignedFile]) -> None:
+        def delete_task() -> None:
+            if self._files.get(key) is task:
+                del self._files[key]
+
+        if task.cancelled() or task.exception():
+            task.get_loop().call_later(_ERROR_RETENTION_SECONDS, delete_task)
 
     async def _rebuild_file(
         self, leader: Leader, job: JobRecord, version: int, request: FileRequest
