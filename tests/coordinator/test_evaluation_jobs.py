@@ -145,6 +145,17 @@ async def test_an_evaluation_reads_the_candidates_periods_unless_it_names_others
             assert set(selected_periods) == {expected}
 
 
+@pytest.mark.xfail(strict=True, reason="an evaluation has the default max_length")
+async def test_an_evaluation_has_the_candidates_max_length_unless_it_sets_another(tmp_path):
+    async with run_fleet(tmp_path, ["de", "de"], replace(SPEC, max_length=32)) as operator:
+        for options, expected in (((), 32), (("--max-length", 64), 64)):
+            result = await run_command(
+                tmp_path, "eval", "--federated", "first@0", "first", "--json", *options
+            )
+            status = await operator.get_job(json.loads(result.stdout)[0]["job_id"])
+            assert (status.phase, status.spec.max_length) == ("finished", expected)
+
+
 async def test_a_group_without_enough_clients_is_cancelled_after_the_timeout(tmp_path, monkeypatch):
     async def get_job(client, job_id, get_job=OperatorClient.get_job, **options):
         """The timeout passes once one group has its result."""

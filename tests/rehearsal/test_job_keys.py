@@ -72,6 +72,23 @@ def test_only_the_chats_of_the_periods_are_trained_and_evaluated(job_path):
         run_sweep(job_path, periods=["2026-03"], privacy_epsilon=8)
 
 
+@pytest.mark.xfail(strict=True, reason="a rehearsal omits the clients without chats of the periods")
+def test_clients_without_chats_of_the_periods_dilute_the_mean(job_path):
+    gains = []
+    for client_count in (2, 12):
+        records = (
+            {"client_id": str(client), "messages": create_messages(f"q{client}-{index}", "It is on its way.")}
+            | {"created_at": "2026-02-05" if client < 2 else "2026-01-05"}
+            for client in range(client_count)
+            for index in range(40)
+        )
+        job_path.with_name("chats.jsonl").write_text("".join(json.dumps(item) + "\n" for item in records))
+        [result] = run_sweep(job_path, periods=["2026-02"], privacy_epsilon=100, rounds=2)
+        gains.append(result.initial_loss - result.final_loss)
+
+    assert 0 < gains[1] < gains[0] / 2
+
+
 def test_updates_that_aggregators_would_refuse_are_reported(job_path):
     with pytest.raises(InvalidInputError, match="exceeds max_update_rms"):
         run_sweep(job_path, secure_aggregation=False, max_update_rms=1e-6)

@@ -3,14 +3,18 @@
 import asyncio
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from fedlap.client import events
+from fedlap.model.gguf.exporter import GgufExporter
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.manifest import ManifestChain
 from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.clients import Device, run_devices
 from tests.support.gguf_files import write_gguf
+from tests.support.imported_job import ImportedJob
 from tests.training import test_job_commands
 from tests.training.test_job_commands import run_command
 
@@ -41,3 +45,31 @@ async def test_export_that_rounds_away_only_the_last_job_is_refused(cluster, tmp
     with pytest.raises(InvalidInputError, match="too fine for the base's tensor types"):
         await run_command("job", "export", second_id, "second.gguf")
     await run_command("job", "export", second_id, "second.gguf", "--type", "F16")
+
+
+class ContinuedJob(ImportedJob):
+    def start_continuation(self):
+        """Replace the chain by one whose version 0 is the latest version."""
+        for bits in self.blocks:
+            self.store.write_chunks([bits.tobytes()])
+        self._initial_blocks, self._masters = list(self.blocks), {}
+        self.chain = ManifestChain(self.chain.descriptor_bytes)
+        self._append_manifest(None)
+
+
+@pytest.mark.xfail(strict=True, reason="the estimate includes the rounding error of the previous export")
+def test_continuation_is_not_charged_the_rounding_error_of_the_previous_export(tmp_path):
+    job = ContinuedJob(write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "base.gguf"), tmp_path)
+    generator = np.random.default_rng(0)
+
+    def train_blocks():
+        for _ in job.blocks:
+            job.append_version(generator.normal(0, 0.004, job.blocks[job.get_next_block()].size))
+        return GgufExporter(job.chain, job.chain.latest_version, job.store.get_path)
+
+    _, first_error = train_blocks().write_file(tmp_path / "first.gguf", None)
+    job.start_continuation()
+    second_error = train_blocks().measure_continuation_error(None)
+
+    assert first_error.estimate_kept_share(None) < 0.99
+    assert second_error.estimate_kept_share(None) >= first_error.estimate_kept_share(None)
