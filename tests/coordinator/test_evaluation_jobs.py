@@ -145,7 +145,6 @@ async def test_an_evaluation_reads_the_candidates_periods_unless_it_names_others
             assert set(selected_periods) == {expected}
 
 
-@pytest.mark.xfail(strict=True, reason="an evaluation has the default max_length")
 async def test_an_evaluation_has_the_candidates_max_length_unless_it_sets_another(tmp_path):
     async with run_fleet(tmp_path, ["de", "de"], replace(SPEC, max_length=32)) as operator:
         for options, expected in (((), 32), (("--max-length", 64), 64)):

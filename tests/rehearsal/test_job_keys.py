@@ -72,7 +72,6 @@ def test_only_the_chats_of_the_periods_are_trained_and_evaluated(job_path):
         run_sweep(job_path, periods=["2026-03"], privacy_epsilon=8)
 
 
-@pytest.mark.xfail(strict=True, reason="a rehearsal omits the clients without chats of the periods")
 def test_clients_without_chats_of_the_periods_dilute_the_mean(job_path):
     gains = []
     for client_count in (2, 12):

@@ -57,7 +57,6 @@ class ContinuedJob(ImportedJob):
         self._append_manifest(None)
 
 
-@pytest.mark.xfail(strict=True, reason="the estimate includes the rounding error of the previous export")
 def test_continuation_is_not_charged_the_rounding_error_of_the_previous_export(tmp_path):
     job = ContinuedJob(write_gguf(create_checkpoint(tmp_path / "source"), tmp_path / "base.gguf"), tmp_path)
     generator = np.random.default_rng(0)

@@ -52,10 +52,12 @@ def compute_mean(
     samples: Sequence[tuple[Sums, int]],
     updates: Sequence[CountedUpdate],
     fleet_scale: float,
+    active_share: float = 1.0,
 ) -> Floats:
     """Return the mean of `fleet_scale` copies of `updates`, with the round's noise.
 
     `samples` has the trained clients' weights, and their compute_terms at compute_mean_norm_factor.
+    They represent `active_share` of a masked cohort, whose other clients send zeros.
     """
     trained = get_block_values(job, job.get_block(number))
     total: Sums = np.add.reduce([terms for terms, _ in samples], dtype=np.int64)
@@ -65,7 +67,7 @@ def compute_mean(
     for stripe in range(job.stripe_count):
         words = slice(*(FIRST_VALUE_SUM + trained.count_words(stripe + end) for end in (0, 1)))
         sent_norm = fleet_scale * sum(update.norm_factor for update in updates if update.width > stripe)
-        sums[words] = np.rint(total[words] * (sent_norm / sample_norm))
+        sums[words] = np.rint(total[words] * (active_share * sent_norm / sample_norm))
     widths = np.resize([update.width for update in updates], round(fleet_scale * len(updates)))
     contributions = [
         Contribution(client_id="", digest=_DIGEST, weight=1, step_count=1, bits=0, stripe_count=width)

@@ -20,6 +20,8 @@ class ProxyData(NamedTuple):
     client_records: list[bytes]
     """Each client's chat file."""
     held_out_chats: list[Chat]
+    active_share: float
+    """The share of the clients that have a chat of the periods. Only those are in `client_records`."""
 
 
 def load_proxy_data(data_path: Path, eval_path: Path | None, periods: Periods = ()) -> ProxyData:
@@ -27,7 +29,8 @@ def load_proxy_data(data_path: Path, eval_path: Path | None, periods: Periods = 
 
     `periods` selects among the chats of `data_path`.
     """
-    chats = [chat for chat in select_period_chats(iterate_chats(data_path), periods) if chat.reply_indexes]
+    all_chats = list(iterate_chats(data_path))
+    chats = [chat for chat in select_period_chats(all_chats, periods) if chat.reply_indexes]
     if all(map(list_held_out_replies, chats)):
         raise InvalidInputError(f"{data_path} has no assistant reply to train on")
     generator, groups = random.Random(0), defaultdict[str | int, list[bytes]](list)
@@ -39,9 +42,11 @@ def load_proxy_data(data_path: Path, eval_path: Path | None, periods: Periods = 
         groups[group_index if chat.client_id is None else chat.client_id].append(chat.record + b"\n")
     client_records = [b"".join(records) for records in groups.values()]
     generator.shuffle(client_records)
+    client_ids = {chat.client_id for chat in all_chats if chat.reply_indexes and chat.client_id is not None}
+    active_share = len(groups) / len(groups.keys() | client_ids)
     if eval_path is not None:
         if not (held_out_chats := [chat for chat in iterate_chats(eval_path) if chat.reply_indexes]):
             raise InvalidInputError(f"{eval_path} has no assistant reply to evaluate")
-        return ProxyData(client_records, held_out_chats)
+        return ProxyData(client_records, held_out_chats, active_share)
     generator.shuffle(held_out_chats := select_held_out_chats(chats))
-    return ProxyData(client_records, held_out_chats[:_MAX_DEFAULT_HELD_OUT_COUNT])
+    return ProxyData(client_records, held_out_chats[:_MAX_DEFAULT_HELD_OUT_COUNT], active_share)

@@ -71,7 +71,7 @@ class _RoundRunner:
             self._guards[task.update.phone_index] = result.guard
         self._write_blocks()
         terms = [(result.terms, result.weight) for result in results[: len(sample)]]
-        mean = compute_mean(job, number, terms, updates, fleet_scale)
+        mean = compute_mean(job, number, terms, updates, fleet_scale, self._data.active_share)
         if harmful_share:
             cohort_size, delta = fleet_scale * len(updates), results[-1].delta
             mean = add_harmful_updates(self._model, self._settings, number, mean, delta, cohort_size)

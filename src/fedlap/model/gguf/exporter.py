@@ -4,7 +4,7 @@ import math
 import struct
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import astuple, dataclass
+from dataclasses import astuple, dataclass, replace
 from pathlib import Path
 
 import gguf
@@ -46,12 +46,24 @@ class RoundingError:
     unit_noise_squares: float = 0.0
     """Those of the noise for which ModelLayout.noise_sensitivity states the loss."""
 
-    def add_values(self, tensor: TensorLayout, count: int, change: Floats, stored_change: Floats) -> None:
-        """Add `count` values of a matrix. The two arrays may omit unchanged ones."""
+    def add_values(
+        self,
+        tensor: TensorLayout,
+        count: int,
+        change: Floats,
+        stored_change: Floats,
+        old_error: Floats | None = None,
+    ) -> None:
+        """Add `count` values of a matrix. The arrays may omit unchanged ones.
+
+        With `old_error`, the rounding error before the change, only the increase of its squares counts.
+        """
         information = math.pow(tensor.rate_factor, 1 / RATE_FACTOR_EXPONENT)
         self.change_squares += information * float(np.square(change).sum())
         self.products += information * float((change * stored_change).sum())
-        self.error_squares += information * float(np.square(stored_change - change).sum())
+        error = stored_change - change
+        squares = np.square(error) if old_error is None else error * (error + 2 * old_error)
+        self.error_squares += information * float(squares.sum())
         self.unit_noise_squares += information * tensor.rate_factor**2 * count
 
     def estimate_kept_share(self, gain: Gain | None) -> float:
@@ -193,10 +205,11 @@ class GgufExporter:
                         _compute_values(item, tensor, source, bits, output_type)
                         for bits in (old_bits, new_bits)
                     )
-                    error.add_values(item, new_bits.size, new[0] - old[0], new[1] - old[1])
+                    error.add_values(item, new_bits.size, new[0] - old[0], new[1] - old[1], old[1] - old[0])
             return error
 
-        return self._sum_block_errors(measure_block)
+        total = self._sum_block_errors(measure_block)
+        return replace(total, error_squares=max(total.error_squares, 0.0))
 
     def _sum_block_errors(self, measure_block: Callable[[int], RoundingError]) -> RoundingError:
         layout = self._chain.descriptor.layout

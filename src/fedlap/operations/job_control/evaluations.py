@@ -56,7 +56,7 @@ async def evaluate_on_clients(
 ) -> list[GroupEvaluation]:
     """Run one evaluation job, or one per value of the attribute `by`, and wait for the results.
 
-    `settings` are keys of a job file, and `periods` defaults to those of the candidate's job.
+    `settings` are keys of a job file, and `periods` and `max_length` default to the candidate's.
     A job that has not ended after `timeout_seconds` is cancelled, and its group has no result.
     An error or a cancellation cancels the jobs that have not ended, or else logs a warning that names them.
     """
@@ -68,6 +68,7 @@ async def evaluate_on_clients(
     keys = {
         "clients_per_round": DEFAULT_CLIENT_COUNT,
         "periods": status.spec.periods if policy.budget_period else (),
+        "max_length": status.spec.max_length,
         **settings,
         **references,
         "kind": "evaluation",

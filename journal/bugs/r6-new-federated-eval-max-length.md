@@ -1,0 +1,13 @@
+# New: `eval --federated` ignored the job's `max_length`
+
+**Found by** a model tester. With `max_length = 32`, `job status` and `eval --held-out` stated a gain of 1.8, and `eval --federated` 0.29 (`federated_eval_ignores_max_length`).
+
+**Cause.** The evaluation job inherited the candidate's `periods` but not its `max_length`, so clients evaluated other windows.
+
+**Fix.** It inherits both. A job file with `kind = "evaluation"` inherits neither, and must state them.
+
+**Test.** `test_an_evaluation_has_the_candidates_max_length_unless_it_sets_another`.
+
+**Original script.** It passes: +2.515, +2.537 and +2.547.
+
+**Cost.** `--max-length 512` gives the former result.
