@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.messages import Accept, Lineage
 from tests.replication.simulation.cluster import LOG_LENGTH
-from tests.replication.simulation.environment import list_live_blobs
+from tests.replication.simulation.environment import DiskImage, list_live_blobs
 from tests.replication.simulation.mutations import DELETION_MUTATIONS, apply_mutation
 from tests.replication.simulation.run import run_in_virtual_time
-from tests.replication.test_exclusion import list_links, wait_for_commits, wait_until
+from tests.replication.test_exclusion import list_links, wait_for_commits, wait_for_stage, wait_until
 from tests.replication.test_simulation import finish_schedule, replace_disk, start_cluster
 
 
@@ -158,3 +158,51 @@ def test_follower_restarts_beside_an_uncommitted_record_that_does_not_fit():
         return is_recovered
 
     assert run_in_virtual_time(run_schedule())
+
+
+@pytest.mark.xfail(strict=True, reason="only a commit clears the error of a prefetch")
+def test_abandoned_prefetch_on_a_full_disk_does_not_block_a_readmission(monkeypatch):
+    async def run_schedule():
+        cluster, leader, (full, absent) = await start_cluster(3)
+        monkeypatch.setattr(cluster.random, "expovariate", lambda rate: 3600.0)  # No further append.
+        await asyncio.sleep(5.0)
+        absent.process.kill()
+        await wait_for_stage([leader, full], 2)
+        await asyncio.sleep(5.0)
+        leadership = await leader.participant.acquire_leadership()
+        leader.image.blobs["model"] = True
+        fill_disk(full)
+        prefetch = leader.start_checked_task(leadership.prefetch_blobs(["model"]))
+        assert await wait_until(lambda: full.participant.get_status().disk_error, 5.0)
+        assert not await wait_until(lambda: not full.participant.get_status().disk_error, 30.0, 0.01)
+        prefetch.cancel()
+        await asyncio.sleep(1.0)
+        full.max_blob_count = None
+        absent.start_process()
+        is_readmitted = await wait_until(lambda: absent.participant.replica.is_voter, 30.0, 0.1)
+        cluster.stop_machines()
+        return is_readmitted, full.participant.get_status().disk_error, cluster.violations
+
+    assert run_in_virtual_time(run_schedule()) == (True, None, [])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no record supersedes an empty replica's blobs")
+def test_empty_replica_that_filled_its_disk_recovers_after_an_expiry(monkeypatch):
+    async def run_schedule():
+        cluster, leader, (empty, _) = await start_cluster(3)
+        assert await wait_until(lambda: len(list_live_blobs(leader.image.record.links)) > 12)
+        # The state after an interrupted recovery: downloaded blobs, and no record.
+        image = DiskImage(blobs=dict.fromkeys(list_live_blobs(leader.image.record.links), True))
+        empty.process.kill()
+        await wait_for_expiry(cluster, empty)
+        monkeypatch.setattr(cluster.random, "expovariate", lambda rate: 3600.0)  # No further append.
+        await asyncio.sleep(5.0)
+        replace_disk(empty, image)
+        fill_disk(empty)
+        assert len(set(list_live_blobs(leader.image.record.links))) <= empty.max_blob_count
+        is_recovered = await wait_until(lambda: empty.participant.replica.is_recovered, 60.0, 0.1)
+        cluster.stop_machines()
+        if not is_recovered:
+            raise TimeoutError(f"recovery did not end: {empty.participant.get_status().disk_error}")
+
+    run_in_virtual_time(run_schedule())
