@@ -160,7 +160,6 @@ def test_follower_restarts_beside_an_uncommitted_record_that_does_not_fit():
     assert run_in_virtual_time(run_schedule())
 
 
-@pytest.mark.xfail(strict=True, reason="only a commit clears the error of a prefetch")
 def test_abandoned_prefetch_on_a_full_disk_does_not_block_a_readmission(monkeypatch):
     async def run_schedule():
         cluster, leader, (full, absent) = await start_cluster(3)

@@ -31,6 +31,8 @@ from fedlap.replication.storage.fetcher import BlobFetcher
 from fedlap.runtime.signals import ChangeSignal
 
 PREFETCH_RETENTION_SECONDS = 120.0
+_PREFETCH_ERROR_SECONDS = 5.0
+"""Much longer than the interval at which a leader repeats a Prefetch that it still needs."""
 _RECENT_STALL_COUNT = 8
 
 logger = logging.getLogger(__name__)
@@ -61,7 +63,9 @@ class Replica:
         self._recent_stalls: deque[float] = deque([0.0], _RECENT_STALL_COUNT)
         """For each of the latest probes, the highest `disk_stall_seconds`."""
         self.write_error: str | None = None
-        """Of a promise or a record, until a later record is stored."""
+        """Of a promise, a record or a prefetch, until a later record is stored or the error expires."""
+        self._write_error_expiry_time = math.inf
+        """The loop's time from which a successful probe clears `write_error`. Finite only for a prefetch."""
         self.probe_error: str | None = None
         self.free_bytes: int | None = None
         self.conflict: Conflict | None = None
@@ -186,7 +190,8 @@ class Replica:
                     if is_committed or (is_stored and self._recovery_token in request.commit_tokens):
                         await self.confirm_commit(record)
                 case Prefetch(epoch, blobs):
-                    with self._note_write_error():
+                    # The leader can abandon a Prefetch, and an idle cluster stores no later record.
+                    with self._note_write_error(_PREFETCH_ERROR_SECONDS):
                         await self._prefetch_blobs(blobs, self.membership.get_epoch_owner(epoch))
                 case Heartbeat(epoch, lineage_id, timeout_seconds, committed_index, has_progress):
                     # A recovering replica still learns which node leads, and refers callers to it.
@@ -302,12 +307,19 @@ class Replica:
             self.probe_error, self.free_bytes = error.strerror or str(error), 0
         else:
             self.probe_error = None
+            is_expired = asyncio.get_running_loop().time() >= self._write_error_expiry_time
+            if is_expired and not self.fetcher.is_downloading:
+                self.write_error = None
 
     @contextmanager
-    def _note_write_error(self) -> Iterator[None]:
+    def _note_write_error(self, duration_seconds: float = math.inf) -> Iterator[None]:
+        """A finite `duration_seconds` never shortens the duration of a current `write_error`."""
         try:
             yield
         except OSError as error:
+            expiry_time = asyncio.get_running_loop().time() + duration_seconds
+            if self.write_error is None or expiry_time > self._write_error_expiry_time:
+                self._write_error_expiry_time = expiry_time
             self.write_error = error.strerror or str(error)
             raise
 
