@@ -207,3 +207,39 @@ def test_a_client_whose_attributes_change_loses_its_invitation():
     assert fleet.run_check_ins(1) == [1]
     report = ClientReport("de-DE-0", CheckIn("job", attributes={"locale": "en-US"}), True)
     assert fleet.allocator.route_reports({"job": [report]}, (), 0) == {} and not job.clients
+
+
+def refuse_updates(fleet, job, refused_ids):
+    """Make `job` count no update of `refused_ids`. Like any client that owes an update, they lag."""
+
+    def get_demand(get_demand=job.get_demand):
+        lagging_clients = [client for key, client in job.clients.items() if key in refused_ids]
+        job.can_commit = len(job.clients) - len(lagging_clients) >= job.demand.min_count
+        job.demand = replace(
+            job.demand, activity=replace(job.demand.activity, lagging_clients=lagging_clients)
+        )
+        return get_demand()
+
+    def record_reports(reports, record_reports=job.record_reports):
+        new_ids = {report.client_id for report in reports} - job.clients.keys()
+        invited_ids = record_reports(reports)
+        for client_id in new_ids.intersection(invited_ids):
+            job.clients[client_id].invited_at = fleet.now
+        return invited_ids
+
+    job.get_demand, job.record_reports = get_demand, record_reports
+
+
+STARVATION_MARK = pytest.mark.xfail(strict=True, reason="the jobs do not exchange the silent clients")
+
+
+@pytest.mark.parametrize("is_alone", [True, pytest.param(False, marks=STARVATION_MARK)])
+def test_a_job_commits_although_half_of_the_clients_fail_only_in_it(is_alone):
+    fleet = Fleet(10)
+    if not is_alone:
+        fleet.add_job("healthy", 9, min_count=4)
+        fleet.run_check_ins(1)
+    job = fleet.add_job("strict", 9, min_count=4)
+    refuse_updates(fleet, job, {f"en-US-{index}" for index in (2, 3, 4, 8, 9)})
+    fleet.run_check_ins(600)
+    assert job.demand.activity.latest_version > 0
