@@ -369,40 +369,62 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [G7: a submission that was refused for space deleted no surplus job](r6-G7-refused-submission.md)
 - [G8: a deposed leader answered the policy and eligible-clients requests](r6-G8-deposed-leader-policy.md)
 - [G8: a download was told that a blob under repair does not exist](r6-G8-repair-reads-as-lost.md)
+- [G9: `apply` and `verify` crashed on the small installation](r6-G9-apply-without-rich.md)
+- [G9: no small client could train the continuation of a 0.4.0 job](r6-G9-continuation-without-template.md)
 - [G9: a custom trainer's stale cancel event ended its client, and a hung call kept it from stopping](r6-G9-custom-trainer-ends-or-hangs-client.md)
 - [G9: an evaluation ended the clients of a running job](r6-G9-evaluation-ends-clients.md)
 - [G9: `eval --federated` never returned if too few phones answered](r6-G9-evaluation-timeout.md)
 - [G10: permitted releases of msgspec corrupted memory](r6-G10-msgspec-corrupts-memory.md)
+- [H1: `apply` advised `--received`, which it did not have](r6-H1-apply-received.md)
 - [H1: printed steps omitted the issuer, and `upgrade --check` the cancellation of jobs](r6-H1-steps-omit-issuer.md)
 - [H2, H7, H8: the funnel showed departed clients as counted, and blamed clients for an outage](r6-H2-funnel.md)
+- [H2: a slow first measurement lengthens every round of a private job (K35, open)](r6-H2-slow-first-measurement.md)
+- [H2: a key holders' leader that is short of processor time keeps its role (K24, open)](r6-H2-slow-key-holder.md)
 - [H4: a private job spent its budget on updates without work, with "No problems"](r6-H4-updates-without-work.md)
 - [H5: the dashboard showed budgets from before a submission](r6-H5-old-budgets.md)
 - [H6: the dashboard said "No problems" while a client's loss was NaN](r6-H6-diverged-minority.md)
 - [H9: one missed evaluation turned "Yes" into "No clear change"](r6-H9-missed-evaluation.md)
+- [H9: a job cancelled after 76 s took "0 s", and a fault in the last download was "Not measured"](r6-H9-times-and-reservations.md)
 - [K2: a single key holder confirmed a revocation that only its disk had](r6-K2-single-key-holder-revocation.md)
 - [K4: `key-holder merge` counts two equal branches of release 0.3.0 once](r6-K4-equal-branches.md)
+- [K9: `cluster status` asked key holders for an aggregator, and called a refusing node silent](r6-K9-status-wording.md)
+- [K10: a refused `eval --federated` showed only a job file's syntax](r6-K10-period-hint.md)
 - [K14: one forger decides a small masked job's self-pause (open)](r6-K14-forged-self-pause.md)
 - [K17: a replaced machine stays admitted if a wrong clock gave it the later serial](r6-K17-later-serial.md)
 - [K19: an export without its provenance file passed as a pretrained model](r6-K19-export-without-provenance.md)
+- [K26: an overloaded emulator worker's memory is unbounded (open)](r6-K26-worker-memory.md)
 - [K30: a job of few local steps diverged for all its rounds](r6-K30-few-local-steps.md)
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
 - [new: a client that stopped during a PyTorch call ended with SIGABRT](r6-new-abort-at-exit.md)
+- [new: an application with the client on a daemon thread ended with SIGABRT](r6-new-background-client-aborts-exit.md)
 - [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
 - [New: cancelling the middle job of a chain admitted two jobs on one budget](r6-new-chain-releases-reservation.md)
 - [new: after a suspension, a client's charge showed whether it had chats](r6-new-charge-depends-on-load.md)
 - [new: a clock that was ahead once charges a job to later periods for good](r6-new-clock-jump-charges-later-periods.md)
+- [New: a continuation's export was refused although its file kept the gain](r6-new-continuation-export-refused.md)
 - [new: one flipped bit in a cache kept clients with short tasks from ever getting the model](r6-new-corrupt-cache-and-short-tasks.md)
 - [new: one flipped bit in issued_profile.json ended a client at every start](r6-new-corrupt-issued-profile.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
+- [New: a certain majority of losses that are not finite did not pause a job with a withheld set](r6-new-diverged-majority-with-withheld-set.md)
+- [New: a coordinator that filled an empty disk does not rejoin after an expiry (open)](r6-new-empty-replica-keeps-expired-blobs.md)
 - [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
 - [new: the signing certificate expired without an alert, and exports then failed `verify`](r6-new-expired-signing-certificate.md)
 - [New: an expiry deleted the evidence for the cumulative epsilon](r6-new-expiry-deletes-evidence.md)
 - [new: with full disks, an export failed and left the cluster without a leader](r6-new-export-from-full-disks.md)
+- [new: a GGUF export failed with the error of an earlier export's rebuild](r6-new-export-gets-earlier-rebuild-error.md)
 - [An export under `flock DIRECTORY` hung](r6-new-export-hangs-under-flock.md)
+- [New: an accepted GGUF export can keep less of the gain than it states (open)](r6-new-export-overstates-gain.md)
+- [New: an export, loaded with `from_pretrained`, tokenised every prompt unlike its job](r6-new-export-tokenises-unlike-its-job.md)
+- [New: the disk error of an abandoned prefetch blocked a readmission](r6-new-failed-prefetch-blocks-readmission.md)
 - [new: a failed `issuer revoke` hid a lost revocation of 0.5.0](r6-new-failed-revocation-hid-a-loss.md)
 - [`clients_failing` divided by the whole fleet](r6-new-failing-share.md)
+- [New: `"lossMask": false` on a user's message dropped the chat](r6-new-false-flag-on-question.md)
+- [New: a learning private job was told that its updates held no measurable work](r6-new-false-warning-of-no-work.md)
+- [New: `eval --federated` ignored the job's `max_length`](r6-new-federated-eval-max-length.md)
+- [New: a GGUF file with `tokenizer.ggml.eos_token_ids` was refused](r6-new-gguf-eos-token-ids.md)
 - [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
 - [new: another `--id-field` readmitted a device that `revoked.txt` did not list](r6-new-id-field-change.md)
+- [New: a partition in partial_faults.toml never fired](r6-new-inert-partition.md)
 - [new: the JavaScript client erased a charge at a change of job](r6-new-javascript-ledger-copies.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
 - [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
@@ -411,14 +433,21 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
 - [new: the printed step for the other party refused a file of MAC addresses](r6-new-other-party-file.md)
 - [A partial restore replaced an intact replica or backup](r6-new-partial-restore-deletes-intact-copy.md)
+- [new: a change of job after a restart deletes a partial base download (open)](r6-new-paused-job-loses-partial-base.md)
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
 - [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
 - [new: the rebuild of a GGUF export filled the leader's disk and memory](r6-new-rebuild-in-the-leader.md)
+- [New: a job is starved beside another if some clients fail only in it (open)](r6-new-refused-updates-starve-job.md)
+- [New: a rehearsal omitted the clients without chats of the job's periods](r6-new-rehearsal-inactive-clients.md)
+- [New: with clients of 0.5.0, version 1's gain was stated as a later version's](r6-new-repeated-difference-as-later-gain.md)
+- [new: one stale update caused two resyncs of its block](r6-new-repeated-resync.md)
 - [New: an idempotent `--from JOB` returned a continuation of an earlier version](r6-new-repetition-returns-earlier-version.md)
 - [New: after a restore, a signed export stated epsilon 8.2 where it was infinite](r6-new-restore-hides-plain-job.md)
 - [New: a paused job could not be resumed because of a job that awaited it](r6-new-resumption-refused-for-successor.md)
 - [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
+- [new: a kept partial download filled the disk, and the next download started again](r6-new-suspended-body-fills-disk.md)
+- [New: the stated pause threshold was false for a job that was still learning](r6-new-threshold-of-a-learning-job.md)
 - [new: a seeded GGUF file on a disconnected file system ended the client](r6-new-unreachable-seed.md)
 - [new: a blob of the wrong size showed whether a trainer hung](r6-new-wrong-size-shows-hang.md)
