@@ -6,7 +6,7 @@
 |---|---|---|
 | `access/issuer_revoke_spares_profile_device` | A device entry matched only an issuer's token ids | It matches every token and credential with the role `device`, and no user of that name. The key holders' count of profiles omits it |
 | `losses/issuer_revoke_reaches_one_party` | Separate parties have separate lists, and nothing said so | The command prints the other party's command |
-| `losses/repeated_trust_resets_device_ids` | `issuer trust` rebuilt the attester from the given options | Omitted options and claims stay. Another type, or another `--id-field` once a device is revoked, is refused until `issuer distrust`. The output names the id's field |
+| `losses/repeated_trust_resets_device_ids` | `issuer trust` rebuilt the attester from the given options | Omitted options and claims stay. Another type or [another `--id-field`](r6-new-id-field-change.md) is refused until `issuer distrust`. The output names the id's field |
 | `reports/hashed_device_id_cannot_be_revoked` | The command validated the name that the issuer hashes | It derives the id alike, and prints it. `token revoke` points to it |
 | `review/issuer_revocation_keeps_spent_costs` | The cost quantiles omitted only `subject:` entries | They omit the hash of every revoked client |
 

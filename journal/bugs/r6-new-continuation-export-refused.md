@@ -10,4 +10,5 @@
 
 **Original scripts.** It passes, with estimates of 98 to 99%, and so does `user/continuation_export_overstates_kept_gain`. One run before the fix also passed, at 95%. No real model was measured.
 
-**Cost.** The tester saw two refusals that were right, at epsilon 100 and 30, whose files kept 89% and 52%. They were not repeated, and such files are probably accepted now: [the estimate can be too high](r6-new-export-overstates-gain.md).
+**Cost.** The tester saw two refusals that were right, at epsilon 100 and 30, whose files kept 89% and 52%. After the fix, one run at each of those values accepted all six continuations at estimates of 98 to 99%.
+The files kept 82, 89, 95, 109, 117 and 117% by `fedlap eval`: the mean agrees with the estimate, but [one file can keep less](r6-new-export-overstates-gain.md).

@@ -8,5 +8,6 @@
 
 **Tests.** `test_trust_refuses_a_change_that_would_readmit_revoked_devices` in `tests/issuer/test_revocation.py` now also has an empty file. The set-up of `test_repeated_trust_keeps_the_omitted_options`
 made such a change, and now distrusts first; its assertions are unchanged. The script passes.
+The set-up of `losses/repeated_trust_resets_device_ids` also changes the field, so it exits with 2. A copy that distrusts first, with the same trigger, passes.
 
 **Cost.** One more command to correct the field.
