@@ -447,6 +447,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
+- [New: `job status` does not name a key holder's lost cost ledger (open)](r6-new-status-omits-lost-ledger.md)
 - [new: a kept partial download filled the disk, and the next download started again](r6-new-suspended-body-fills-disk.md)
 - [New: the stated pause threshold was false for a job that was still learning](r6-new-threshold-of-a-learning-job.md)
 - [new: a seeded GGUF file on a disconnected file system ended the client](r6-new-unreachable-seed.md)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import json
 import os
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.runtime.config import load_node_config
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.coordinator.test_masked_rounds import create_spec, create_trainers
+from tests.support.cluster import wait_until
 from tests.support.trainer import submit_tiny_job
 
 
@@ -31,6 +33,11 @@ async def run_job_without_key_holder(directory):
         node_directory = get_node_directory(directory, "key-holder-1")
         blob_directory = load_node_config(node_directory).data_directory / "blobs"
         yield operator, node_directory, blob_directory / status.descriptor_digest
+
+
+def get_ledger_path(blob_directory):
+    (digest,) = json.loads((blob_directory.parent / "record.json").read_bytes())["indexes"]
+    return blob_directory / digest
 
 
 async def test_job_continues_after_a_transient_read_error(tmp_path, monkeypatch):
@@ -67,7 +74,7 @@ async def test_lost_descriptor_returns_from_the_coordinator(tmp_path, damage_blo
 
 async def test_lost_envelopes_pause_the_job_and_another_one_runs_after_its_cancellation(tmp_path):
     async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
-        for path in blob_path.parent.iterdir():
+        for path in set(blob_path.parent.iterdir()) - {get_ledger_path(blob_path.parent)}:
             path.write_bytes(b"damaged")
         async with run_tasks([run_key_holder(node_directory)]):
             status = await wait_for_phase(operator, "tiny", "paused")
@@ -75,3 +82,31 @@ async def test_lost_envelopes_pause_the_job_and_another_one_runs_after_its_cance
             await operator.control_job("tiny", "cancel")
             await submit_tiny_job(operator, tmp_path / "next", create_spec(2), "next")
             await wait_for_phase(operator, "next", "finished")
+
+
+async def test_job_waits_for_a_lost_cost_ledger_and_continues_with_its_copy(tmp_path, caplog):
+    async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
+        ledger_path = get_ledger_path(blob_path.parent)
+        ledger = ledger_path.read_bytes()
+        ledger_path.write_bytes(b"damaged")
+        async with run_tasks([run_key_holder(node_directory)]):
+            await wait_until(lambda: f"intact copy of blob {ledger_path.name}" in caplog.text)
+            status = await wait_for_status(operator, "tiny", lambda item: item.reason_code == "no_key_holder")
+            assert status.phase == "running"
+            ledger_path.write_bytes(ledger)
+            await wait_for_status(operator, "tiny", lambda item: item.latest_version > status.latest_version)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the key holder's log names the lost blob")
+async def test_job_status_names_a_lost_cost_ledger(tmp_path, caplog):
+    async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
+        ledger_path = get_ledger_path(blob_path.parent)
+        ledger_path.write_bytes(b"damaged")
+        async with run_tasks([run_key_holder(node_directory)]):
+            await wait_until(lambda: f"intact copy of blob {ledger_path.name}" in caplog.text)
+            status = await wait_for_status(
+                operator,
+                "tiny",
+                lambda item: "key-holder-1 is" in (item.reason or "") or "blob" in (item.reason or ""),
+            )
+    assert ledger_path.name in status.reason
