@@ -11,7 +11,7 @@ from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.aggregation.privacy.cost_quantiles import summarise_costs
 from fedlap.coordinator.api.planning_inputs import explain_lost_budget, plan_admission
-from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
+from fedlap.coordinator.state.audit_log import record_changes
 from fedlap.coordinator.state.service_state import (
     add_job,
     control_job,
@@ -25,6 +25,7 @@ from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import create_descriptor
 from fedlap.protocol.key_holder_messages import RecordedCosts
 from fedlap.protocol.periods import BudgetScope
+from fedlap.runtime.audit_log import SERVICE_ACTOR
 from tests.coordinator.jobs import create_change, create_job, create_summary
 from tests.coordinator.test_budget_planning import TOTAL_POLICY, Planner
 from tests.key_holder.service import run_key_holders

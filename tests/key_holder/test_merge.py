@@ -34,6 +34,9 @@ class LeaderClient:
     async def merge_entries(self, request):
         await self._holders.leader.merge_entries(request)
 
+    async def merge_audit_page(self, page):
+        await self._holders.leader.merge_audit_page(page)
+
     async def send_revocations(self, entries):
         for entry in entries:
             await self._holders.add_revocation(entry)

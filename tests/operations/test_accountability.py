@@ -10,9 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregator.server import run_aggregator
-from fedlap.coordinator.api import operator_api
 from fedlap.coordinator.server import run_coordinator
-from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, record_changes
+from fedlap.coordinator.state.audit_log import record_changes
 from fedlap.coordinator.state.service_state import ServiceState, control_job
 from fedlap.model.provenance import PROVENANCE_FILE_NAME
 from fedlap.operations.backups.backup import create_backup, restore_backup
@@ -24,6 +23,7 @@ from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ForbiddenError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
+from fedlap.runtime.audit_log import SERVICE_ACTOR
 from fedlap.security.authority import create_authority
 from fedlap.security.manifest_signatures import sign_manifest
 from fedlap.storage.blobs import BlobStore
@@ -63,7 +63,7 @@ async def submit_job(client, directory, job_id):
 async def test_roles_limit_commands_and_the_log_survives_a_restore(
     tmp_path, node_directory, run_command, monkeypatch
 ):
-    monkeypatch.setattr(operator_api, "_AUDIT_PAGE_LENGTH", 3)
+    monkeypatch.setattr("fedlap.runtime.audit_log._PAGE_LENGTH", 3)
     async with open_users(node_directory) as (root, alice, bob, eve):
         await submit_job(alice, tmp_path, "first")
         second = JobSubmission("second", SPEC, origin=VersionReference("first", 0))

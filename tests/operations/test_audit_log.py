@@ -1,20 +1,34 @@
 """Every audited action reaches the audit log and a leader's log lines, with all of its targets."""
 
+import asyncio
 import logging
 
 import pytest
+from typer.testing import CliRunner
 
+from fedlap.cli.main import app
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.state import store
+from fedlap.key_holder.audit_log import current_caller
 from fedlap.operations import open_operator_client
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.custody.key_holder_merge import merge_history
 from fedlap.operations.job_control.jobs import export_job
+from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.accountability import AuditEntry, AuditPageRequest
+from fedlap.protocol.encoding import decode_message
+from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission
+from fedlap.security.tokens import Identity
 from fedlap.storage.blobs import BlobStore
+from tests.key_holder import test_merge
+from tests.key_holder.service import run_key_holders
+from tests.key_holder.test_budgets import POLICY
 from tests.operations import test_accountability
 from tests.operations.test_accountability import open_users, submit_job
 from tests.revocations.test_list import SERVERS, run_nodes
-from tests.support.cluster import provision_cluster, wait_until
+from tests.support.cluster import provision_cluster
 from tests.support.trainer import create_tiny_model
 
 node_directory = test_accountability.node_directory
@@ -58,49 +72,96 @@ async def test_signature_of_a_directory_is_recorded_once_per_token(tmp_path, nod
     assert [(entry.actor.subject, entry.target) for entry in entries] == [("eve", "job"), ("root", "job")]
 
 
-async def test_key_holders_log_who_revoked_what(tmp_path, caplog):
-    caplog.set_level(logging.INFO, "fedlap")
-    provision_cluster(tmp_path)
-    async with (
-        run_nodes(tmp_path, *SERVERS),
-        open_operator_client(tmp_path / "key-holders/operator.toml") as operator,
-    ):
-        await operator.add_revocation("subject:phone")
-    (record,) = list_audit_records(caplog)
-    assert (record.actor["subject"], record.action, record.targets) == (
-        "operator",
-        "revoke",
-        ("subject:phone",),
-    )
+async def run_command(*arguments):
+    return await asyncio.to_thread(CliRunner().invoke, app, list(map(str, arguments)))
 
 
-@pytest.mark.xfail(strict=True, reason="the key holders have only log lines, and no stored audit log")
-async def test_audit_log_has_a_revocation_at_the_operator_s_own_key_holders(tmp_path):
-    provision_cluster(tmp_path)
-    async with (
-        run_nodes(tmp_path, *SERVERS),
-        open_operator_client(tmp_path / "operator.toml") as operator,
-        open_operator_client(tmp_path / "key-holders/operator.toml") as key_holder_operator,
-    ):
-        await key_holder_operator.add_revocation("subject:phone")
-        assert "subject:phone" in str(await operator.read_audit_log())
+async def read_audit_log(directory):
+    result = await run_command("cluster", "audit-log", "--json", "--profile", directory / "operator.toml")
+    assert result.exit_code == 0, result.output
+    return decode_message(result.stdout.encode(), list[AuditEntry])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="end-job records no actor")
-async def test_key_holders_log_who_deleted_a_job_s_key(tmp_path, caplog):
+def list_actions(entries):
+    return [(entry.actor.subject, entry.action, entry.target) for entry in entries]
+
+
+async def test_audit_log_has_the_actions_at_the_operator_s_own_key_holders(tmp_path, caplog):
     caplog.set_level(logging.INFO, "fedlap")
     provision_cluster(tmp_path)
     async with (
         run_nodes(tmp_path, *SERVERS),
         open_operator_client(tmp_path / "operator.toml") as operator,
-        open_operator_client(tmp_path / "key-holders/operator.toml") as key_holder_operator,
+        OperatorClient(create_access_profile(tmp_path / "key-holders", "operator", "alice"), 120) as alice,
     ):
+        await alice.add_revocation("subject:phone")
         blobs = BlobStore(tmp_path / "model")
         spec = JobSpec(rounds=2, clients_per_round=3)
         await operator.submit_job(JobSubmission("job", spec, create_tiny_model(blobs)), blobs.get_path)
-        (key,) = await wait_until(key_holder_operator.list_job_keys)
-        await key_holder_operator.delete_job_key(key.name)
-    assert [item for item in list_audit_records(caplog) if item.name != store.logger.name]
+        await alice.delete_job_key("job")
+        expected = [("alice", "key-holder-revoke", "subject:phone"), ("alice", "key-holder-end-job", "job")]
+        actions = list_actions(await read_audit_log(tmp_path))
+        assert actions[:3] == [expected[0], ("operator", "submit", "job"), expected[1]]
+        assert list_actions(await read_audit_log(tmp_path / "key-holders")) == expected
+    lines = {(item.actor["subject"], item.action, item.target) for item in list_audit_records(caplog)}
+    assert lines.issuperset(expected)
+
+
+async def test_key_holders_audit_log_survives_restarts_and_merges(tmp_path):
+    """The log has sealed segments, and the histories share a part of a long revocation."""
+    provision_cluster(tmp_path)
+    directory, former_directory = tmp_path / "key-holders", tmp_path / "former"
+    targets = tuple(f"subject:phone-{index}" for index in range(300))
+    async with (
+        run_nodes(tmp_path, *SERVERS),
+        OperatorClient(create_access_profile(directory, "operator", "alice"), 120) as alice,
+    ):
+        await alice.add_revocation(*targets[:100])
+        await alice.add_revocation(*targets[100:])
+    (get_node_directory(tmp_path, "key-holder-1") / "data").rename(former_directory)
+    async with (
+        run_nodes(tmp_path, "key-holder-1"),
+        open_operator_client(directory / "operator.toml") as operator,
+    ):
+        await operator.add_revocation(targets[200])
+        for _ in range(2):
+            await merge_history(operator, former_directory)
+    async with run_nodes(tmp_path, "key-holder-1"):
+        entries = [entry for entry in await read_audit_log(directory) if entry.actor.subject == "alice"]
+    assert sorted(item for entry in entries for item in entry.targets or [entry.target]) == sorted(targets)
+    assert all(entry.detail.endswith("from a history merged by operator") for entry in entries)
+
+
+async def test_merge_of_costs_is_recorded_once(tmp_path):
+    async with run_key_holders(POLICY) as former:
+        await former.release_round(await former.accept_updates(2, 1), 1)
+        test_merge.save_history(former, tmp_path)
+    current_caller.set(Identity("operator", "alice", "id"))
+    async with run_key_holders(POLICY, job_id="current") as holders:
+        await test_merge.merge_history(holders, tmp_path)
+        page = await holders.leader.store.read_audit_page(0)
+        await test_merge.merge_history(holders, tmp_path)
+        assert await holders.leader.store.read_audit_page(0) == page
+        # These key holders belong to another party.
+        assert not (await holders.leader.get_audit_page(AuditPageRequest())).entries
+    assert set(list_actions(page.entries)) == {("alice", "key-holder-merge", "cost ledger")}
+
+
+async def test_audit_log_without_the_key_holders_says_that_it_is_incomplete(tmp_path, monkeypatch):
+    async def refuse_request(client):
+        raise UnavailableError("no key holder answers")
+
+    provision_cluster(tmp_path)
+    monkeypatch.setattr(OperatorClient, "read_key_holder_audit_log", refuse_request)
+    async with (
+        run_nodes(tmp_path, "coordinator-1"),
+        open_operator_client(tmp_path / "operator.toml") as operator,
+    ):
+        await operator.add_revocation("subject:phone")
+        result = await run_command("cluster", "audit-log", "--profile", tmp_path / "operator.toml")
+    assert "subject:phone" in result.stdout and "lacks the entries of the key holders" in str(
+        result.exception
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="with full disks it is only a log line")

@@ -158,12 +158,21 @@ def show_status(profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOpti
 
 @app.command("audit-log")
 def show_audit_log(profile: ProfileOption = DEFAULT_PROFILE_PATH, as_json: JsonOption = False) -> None:
-    """Show who submitted, paused, resumed, cancelled, revoked, drained and restored what, oldest first."""
-    from fedlap.cli.audit_display import format_audit_log
+    """Show who changed, revoked or signed what, oldest first, also at your own key holders."""
+    import heapq
 
-    print_result(
-        run_operator_call(profile, lambda client: client.read_audit_log()), format_audit_log, as_json
-    )
+    from fedlap.cli.audit_display import format_audit_log
+    from fedlap.protocol.errors import FedlapError
+
+    entries = run_operator_call(profile, lambda client: client.read_audit_log())
+    try:
+        key_holder_entries = run_operator_call(profile, lambda client: client.read_key_holder_audit_log())
+    except FedlapError as error:
+        print_result(entries, format_audit_log, as_json)
+        raise FedlapError(f"the audit log lacks the entries of the key holders: {error}") from error
+    key_holder_entries.sort(key=lambda entry: entry.unix_seconds)
+    entries = list(heapq.merge(entries, key_holder_entries, key=lambda entry: entry.unix_seconds))
+    print_result(entries, format_audit_log, as_json)
 
 
 @app.command("replace")

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.scheduling.planner import compute_stall_timeout
-from fedlap.coordinator.state.audit_log import SERVICE_ACTOR
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.log import Log
 from fedlap.protocol.revocation_messages import Lease
+from fedlap.runtime.audit_log import SERVICE_ACTOR
 from fedlap.runtime.revocations.owner import RevocationOwner, compute_lease_seconds
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.tasks import run_all

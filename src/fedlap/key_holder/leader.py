@@ -19,6 +19,7 @@ from fedlap.aggregation.privacy.bounds import compute_cost_limits
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.codec.ring import Words
 from fedlap.failpoints import reach_step
+from fedlap.key_holder.audit_log import get_audited_actor
 from fedlap.key_holder.charge_runs import Charges, parse_charges
 from fedlap.key_holder.cost_ledger import PIN_SECONDS, EntryBatch
 from fedlap.key_holder.envelopes import EnvelopeChecker
@@ -31,6 +32,7 @@ from fedlap.key_holder.state import JobKeyRecord
 from fedlap.key_holder.store import KeyHolderStore
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol import ledger_messages as ledger_api
+from fedlap.protocol.accountability import Actor, AuditLogPage, AuditPageRequest
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import (
     ConflictError,
@@ -45,6 +47,7 @@ from fedlap.protocol.privacy import EnvelopeKey
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.messages import Term
+from fedlap.runtime.audit_log import SERVICE_ACTOR
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.tokens import TokenVerifier
@@ -243,7 +246,7 @@ class KeyHolderLeader:
 
     async def end_jobs(self, request: api.EndRequest) -> None:
         async with self._lock:
-            await self.store.delete_jobs(request.envelope_keys)
+            await self.store.delete_jobs(request.envelope_keys, get_audited_actor())
 
     async def stage_charges(self, request: ledger_api.ChargeChunk) -> ledger_api.StagedCharges:
         return ledger_api.StagedCharges(await self._blobs.write_blob(request.rows, PIN_SECONDS))
@@ -258,11 +261,21 @@ class KeyHolderLeader:
                 yield parse_charges(data, len(request.entries))
 
         async with self._lock:
-            await self.store.merge_entries(EntryBatch(request.entries, iterate_charges))
+            await self.store.merge_entries(EntryBatch(request.entries, iterate_charges), get_audited_actor())
 
-    async def record_revocations(self, log: Log[str]) -> None:
+    async def merge_audit_page(self, page: AuditLogPage) -> None:
         async with self._lock:
-            await self.store.record_revocations(log)
+            await self.store.merge_audit_entries(page.entries, get_audited_actor() or SERVICE_ACTOR)
+
+    async def get_audit_page(self, request: AuditPageRequest) -> AuditLogPage:
+        """The coordinators of another party get no entry."""
+        if not self._policy.operator_holds_keys:
+            return AuditLogPage((), 0)
+        return await self.store.read_audit_page(request.start)
+
+    async def record_revocations(self, log: Log[str], actor: Actor | None = None) -> None:
+        async with self._lock:
+            await self.store.record_revocations(log, actor)
 
     async def check_updates(self, request: api.CheckRequest) -> api.CheckReply:
         job = await self._get_job(request.round)

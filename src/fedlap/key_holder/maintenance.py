@@ -10,6 +10,7 @@ from fedlap.key_holder.store import KeyHolderStore
 from fedlap.protocol.errors import FedlapError
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.storage.pin_scope import hold_pins
+from fedlap.runtime.audit_log import SERVICE_ACTOR
 
 KEY_LIFETIME_SECONDS = 30 * 86_400.0
 """A key is deleted after this much of the key holders' uptime without a renewal."""
@@ -51,7 +52,7 @@ async def expire_continuously(store: KeyHolderStore, lock: asyncio.Lock) -> None
 async def add_idle_time(store: KeyHolderStore, seconds: float) -> None:
     """The first interval after a renewal is partial, so a key is deleted one interval after its lifetime."""
     expired_jobs = [job for job in store.state.jobs.values() if job.idle_seconds >= KEY_LIFETIME_SECONDS]
-    await store.delete_jobs({job.envelope_key for job in expired_jobs})
+    await store.delete_jobs({job.envelope_key for job in expired_jobs}, SERVICE_ACTOR)
     for job in expired_jobs:
         logger.warning("deleted the key of job %s, which no cluster renews", job.name)
     jobs = {

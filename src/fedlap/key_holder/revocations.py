@@ -1,16 +1,14 @@
-"""The key holders' revocation list: a log in their record, and its owner."""
+"""The logs of revocations and of audit entries in the key holders' record, and the list's owner."""
 
 import asyncio
-import logging
-import time
 from collections.abc import Awaitable, Callable, Collection, Iterator
+from typing import TypeVar
 
 from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import Log, LogLoader, LogReference
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
-from fedlap.runtime.audit_lines import log_audit_entry
 from fedlap.runtime.revocations.owner import RevocationOwner
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.signals import ChangeSignal
@@ -19,14 +17,15 @@ from fedlap.security.generations import DEVICE_PREFIX, parse_client_hash
 # A coordinator copies the list every 2 s, and callers wait 10 s for a reply.
 _COPY_TIMEOUT_SECONDS = 5.0
 
-logger = logging.getLogger(__name__)
+EntryT = TypeVar("EntryT")
 
 
 class Revocations:
-    """Every replica follows the log, so that a takeover reads none of it."""
+    """Every replica follows the logs, so that a takeover reads none of them."""
 
     def __init__(self, blobs: ReplicaBlobs) -> None:
         self._log: Log[str] = Log()
+        self._audit_log: Log[AuditEntry] = Log()
         self.subject_count = 0
         self._blobs = blobs
         self._loader = LogLoader(blobs.read_blob)
@@ -39,13 +38,19 @@ class Revocations:
                 self._log, self.subject_count = log, await asyncio.to_thread(self._count_subjects, log)
             return log
 
+    async def load_audit_log(self, reference: LogReference[AuditEntry]) -> Log[AuditEntry]:
+        self._audit_log = log = await self._loader.load_log(reference, AuditEntry)  # It retains the segments.
+        return log
+
     def iterate_client_hashes(self) -> Iterator[int]:
         """Yield the hash_client_id of each revoked client. A thread may consume the result."""
         yield from (parse_client_hash(x) for x in self._log if x.startswith(("subject:", DEVICE_PREFIX)))
 
-    async def write_log(self, log: Log[str], stored_reference: LogReference[str]) -> None:
+    async def write_log(
+        self, log: Log[EntryT], stored_reference: LogReference[EntryT], entry_type: type[EntryT]
+    ) -> None:
         """Write the segments of `log` that `stored_reference` lacks."""
-        stored_digests, segment = set(), await self._loader.load_segments(stored_reference.head, str)
+        stored_digests, segment = set(), await self._loader.load_segments(stored_reference.head, entry_type)
         while segment is not None:
             stored_digests.add(segment.digest)
             segment = segment.previous
@@ -66,7 +71,7 @@ class KeyHolderRevocations(RevocationOwner):
         receiver: RevocationReceiver,
         log: Log[str],
         leadership: Leadership,
-        record_log: Callable[[Log[str]], Awaitable[None]],
+        record_log: Callable[[Log[str], Actor | None], Awaitable[None]],
     ) -> None:
         super().__init__(receiver, log, leadership.confirm)
         self._record_log = record_log
@@ -90,7 +95,4 @@ class KeyHolderRevocations(RevocationOwner):
             )
 
     async def _commit_log(self, log: Log[str], actor: Actor | None) -> None:
-        await self._record_log(log)
-        if actor and (entries := log[len(self._log) :]):
-            entry = AuditEntry(time.time(), actor, "revoke", f"{len(entries)} entries", targets=entries)
-            log_audit_entry(logger, entry)
+        await self._record_log(log, actor)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from fedlap.codec.warm_up import compile_kernels
+from fedlap.key_holder.audit_log import current_caller
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.revocations import KeyHolderRevocations, Revocations
 from fedlap.key_holder.rounds import RoundCache
@@ -21,6 +22,13 @@ from fedlap.key_holder.state import KeyHolderState, decode_state
 from fedlap.key_holder.stray_envelopes import adopt_envelope_batches
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol import ledger_messages as ledger_api
+from fedlap.protocol.accountability import (
+    AUDIT_LOG_PATH,
+    AUDIT_MERGE_PATH,
+    AUDIT_PAGE_PATH,
+    AuditLogPage,
+    AuditPageRequest,
+)
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.issuer_messages import COUNTS_PATH, IssuerCounts
 from fedlap.protocol.log import Log
@@ -43,7 +51,7 @@ from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.security.roles import USER_ROLES, Role
 from fedlap.security.signed_revocations import verify_chunk
 from fedlap.security.signing_keys import encode_raw_public_key, load_signing_key
-from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.server import create_response, get_identity, parse_index, read_message
 
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**20
 
@@ -67,6 +75,8 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     ledger_api.JOB_RECORDS_PATH: (NoneType, KeyHolderLeader.list_jobs, ["coordinator"]),
     ledger_api.CHARGES_PATH: (ledger_api.ChargeChunk, KeyHolderLeader.stage_charges, ["operator"]),
     ledger_api.MERGE_PATH: (ledger_api.MergeRequest, KeyHolderLeader.merge_entries, ["operator"]),
+    AUDIT_PAGE_PATH: (AuditPageRequest, KeyHolderLeader.get_audit_page, ["coordinator"]),
+    AUDIT_MERGE_PATH: (AuditLogPage, KeyHolderLeader.merge_audit_page, ["operator"]),
 }
 
 
@@ -121,6 +131,7 @@ class KeyHolder:
             web.post(COPY_PATH, self._record_copy, roles=["coordinator"]),
             web.post(RETURN_PATH, self._merge_revocations, roles=["coordinator"]),
             *(self._create_route(path, *endpoint) for path, endpoint in ENDPOINTS.items()),
+            web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
             web.get(
                 NODE_STATUS_PATH,
                 self._get_node_status,
@@ -190,6 +201,10 @@ class KeyHolder:
         await self._require_owner().merge_chunk(chunk, get_identity(request).subject)
         return create_response()
 
+    async def _get_audit_log(self, request: web.Request) -> web.Response:
+        start = parse_index("start", request.query.get("start", "0"))
+        return create_response(await self._terms.require_leader().store.read_audit_page(start))
+
     def _load_enrolments(self) -> api.EnrolledCount:
         config = load_node_config(self._node.config.directory)
         return api.EnrolledCount(
@@ -202,6 +217,7 @@ class KeyHolder:
             self._state = decode_state(payload)
             try:
                 await self._revocations.load_log(self._state.revocation_log)
+                await self._revocations.load_audit_log(self._state.audit_log)
             except FedlapError as error:
                 logger.warning("the revocations will be read again with the next record: %s", error)
             await self._replication.wait_for_other_payload(payload)
@@ -211,6 +227,7 @@ class KeyHolder:
     ) -> web.RouteDef:
         async def handle_request(request: web.Request) -> web.Response:
             message: object = await read_message(request, message_type, _MAX_REQUEST_SIZE_BYTES)
+            current_caller.set(get_identity(request))
             # A caller that disconnects must not cancel a write, which would end the term.
             task = asyncio.ensure_future(method(self._terms.require_leader(), message))
             task.add_done_callback(lambda _: task.cancelled() or task.exception())

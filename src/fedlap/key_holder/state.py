@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedlap.aggregation.masking.keystream import derive_seed
 from fedlap.aggregation.privacy.noise import list_draw_rounds
 from fedlap.key_holder.ledger_entries import RoundKey
+from fedlap.protocol.accountability import AuditEntry
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.issuer_messages import IssuerCounts
@@ -124,6 +125,9 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     cost_ledger: str | None = None
     """The index blob of the CostLedger."""
     revocation_log: LogReference[str] = LogReference()
+    audit_log: LogReference[AuditEntry] = LogReference()
+    unlogged_entry_count: int = 0
+    """The last entries of `audit_log`, whose writer may have lost its term before it logged them."""
     enrolled_count: int = 0
     credentials_summary: CredentialSummary = CredentialSummary()
     issuer_counts: IssuerCounts = IssuerCounts()
@@ -164,7 +168,9 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
         return {digest for job in self.jobs.values() for digest in job.list_blobs() if digest}
 
     def list_indexes(self) -> set[str]:
-        return {digest for digest in (self.cost_ledger, self.revocation_log.head) if digest}
+        return {
+            digest for digest in (self.cost_ledger, self.revocation_log.head, self.audit_log.head) if digest
+        }
 
 
 class _FirstFormat(msgspec.Struct):

@@ -4,9 +4,12 @@ Changes are staged one at a time, and one replicated write flushes all that were
 one. So calls that change the state must not overlap, and a reply that depends on it must follow a flush.
 """
 
+import asyncio
+import logging
 import math
 import secrets
-from collections.abc import Callable, Collection, Mapping, Sequence
+import time
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -15,6 +18,7 @@ from msgspec.structs import replace
 from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.failpoints import reach_step
+from fedlap.key_holder.audit_log import select_merged_entries
 from fedlap.key_holder.budgets import Budgets
 from fedlap.key_holder.cost_ledger import CostLedger, EntryBatch, create_batch
 from fedlap.key_holder.ledger import CheckedEnvelope, RoundLedger, list_masks
@@ -25,17 +29,28 @@ from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import FORMAT_VERSION, JobKeyRecord, KeyHolderState, RoundRecord, decode_state
 from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.accountability import Actor, AuditEntry, AuditLogPage
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.ledger_messages import PLAIN_UPDATES_DIGEST, LedgerEntry, compute_selection_digest
 from fedlap.protocol.log import Log
 from fedlap.protocol.periods import compute_budget_start
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
+from fedlap.protocol.wording import format_count
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.lineage import list_complete_term_ids
 from fedlap.replication.messages import Term
+from fedlap.runtime.audit_log import (
+    SERVICE_ACTOR,
+    Change,
+    create_page,
+    iterate_revocation_changes,
+    log_latest_entries,
+)
 from fedlap.runtime.signals import ChangeSignal
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -82,11 +97,11 @@ class KeyHolderStore:
         self.budgets = Budgets(blobs, self.cost_ledger, policy.budget_start)
 
     async def start_term(self) -> None:
-        """Load the ledger's entries and the revocations, and store an earlier format in the current one."""
+        """Load the ledger's entries and the logs, and store an earlier format in the current one."""
         state = self.state
         if state.format_version == 1:
             log = await self._revocations.load_log(state.revocation_log)
-            await self._revocations.write_log(log, state.revocation_log)
+            await self._revocations.write_log(log, state.revocation_log, str)
             await self.write_state(
                 replace(state, format_version=FORMAT_VERSION, revocation_log=log.reference)
             )
@@ -95,7 +110,7 @@ class KeyHolderStore:
             root = await self.cost_ledger.write_union(batch)
             await self.write_state(replace(state, format_version=FORMAT_VERSION, cost_ledger=root))
         await self.cost_ledger.load_root(self.state.cost_ledger)
-        await self._revocations.load_log(self.state.revocation_log)
+        await self._log_audit_entries()
         if self._permits_plain_jobs and PLAIN_UPDATES_DIGEST not in self.cost_ledger.entry_set.jobs:
             # This precedes every reply with the policy, so no coordinators' loss can hide a plain job.
             entry = RoundKey("", PLAIN_UPDATES_DIGEST, 0).create_entry("job", PLAIN_UPDATES_DIGEST)
@@ -141,9 +156,45 @@ class KeyHolderStore:
         self._released_rounds = {key: item for key, item in self._released_rounds.items() if key in tag_keys}
         self.budgets.discard_closed_rounds(state)
 
-    async def record_revocations(self, log: Log[str]) -> None:
-        await self._revocations.write_log(log, self.state.revocation_log)
-        await self.write_state(replace(self.state, revocation_log=log.reference))
+    async def _write_changes(
+        self, state: KeyHolderState, changes: Iterable[Change], actor: Actor | None
+    ) -> None:
+        """Write `state` with an audit entry for each of `changes`, unless `actor` is None."""
+        unix_seconds = time.time()
+        await self._write_audit_entries(
+            state, [AuditEntry(unix_seconds, actor, *change) for change in changes] if actor else []
+        )
+
+    async def _write_audit_entries(self, state: KeyHolderState, entries: Sequence[AuditEntry]) -> None:
+        if not entries:
+            return await self.write_state(state)
+        log = (await self._revocations.load_audit_log(state.audit_log)).append(*entries)
+        await self._revocations.write_log(log, state.audit_log, AuditEntry)
+        await self.write_state(replace(state, audit_log=log.reference, unlogged_entry_count=len(entries)))
+        await self._log_audit_entries()
+
+    async def _load_logs(self) -> tuple[Log[AuditEntry], Log[str]]:
+        state, loader = self.durable_state, self._revocations
+        revocations = await loader.load_log(state.revocation_log)
+        return await loader.load_audit_log(state.audit_log), revocations
+
+    async def _log_audit_entries(self) -> None:
+        log_latest_entries(logger, *await self._load_logs(), self.durable_state.unlogged_entry_count)
+
+    async def read_audit_page(self, start: int) -> AuditLogPage:
+        await self.confirm_state()
+        return create_page(*await self._load_logs(), start)
+
+    async def merge_audit_entries(self, entries: Sequence[AuditEntry], actor: Actor) -> None:
+        entries = await asyncio.to_thread(select_merged_entries, entries, *await self._load_logs(), actor)
+        await self._write_audit_entries(self.state, entries)
+
+    async def record_revocations(self, log: Log[str], actor: Actor | None) -> None:
+        start = len(await self._revocations.load_log(self.state.revocation_log))
+        await self._revocations.write_log(log, self.state.revocation_log, str)
+        changes = iterate_revocation_changes("key-holder-revoke", log, start)
+        state = replace(self.state, revocation_log=log.reference)
+        await self._write_changes(state, changes, actor or SERVICE_ACTOR)
         await self._revocations.load_log(log.reference)
 
     async def record_descriptor(self, job: JobKeyRecord, descriptor_bytes: bytes) -> None:
@@ -151,19 +202,18 @@ class KeyHolderStore:
         digest = await self._blobs.write_blob(descriptor_bytes)
         await self.write_state(self.state.put_job(replace(job, descriptor_digest=digest)))
 
-    async def delete_jobs(self, keys: Collection[EnvelopeKey]) -> None:
+    async def delete_jobs(self, keys: Collection[EnvelopeKey], actor: Actor | None) -> None:
         """One record deletes the keys, and adds their jobs and their open rounds' costs to the ledger."""
         jobs = {name: job for name, job in self.state.jobs.items() if job.envelope_key not in keys}
-        entries = [
-            entry
-            for job in self.state.jobs.values()
-            if job.name not in jobs
-            for entry in await self.budgets.list_final_entries(job)
-        ]
+        deleted_jobs = [job for job in self.state.jobs.values() if job.name not in jobs]
+        entries = [entry for job in deleted_jobs for entry in await self.budgets.list_final_entries(job)]
         root = await self.cost_ledger.write_union(create_batch(entries))
-        await self.write_state(replace(self.state, jobs=jobs, cost_ledger=root))
+        changes: list[Change] = [
+            ("key-holder-end-job", job.name, f"after round {job.released_round}") for job in deleted_jobs
+        ]
+        await self._write_changes(replace(self.state, jobs=jobs, cost_ledger=root), changes, actor)
 
-    async def merge_entries(self, batch: EntryBatch) -> None:
+    async def merge_entries(self, batch: EntryBatch, actor: Actor | None) -> None:
         """A key that the other history has run further is deleted, because it would release a round again."""
         jobs = {job.descriptor_digest: job for job in self.state.jobs.values()}
         held = [(entry, job) for entry in batch.entries if (job := jobs.get(entry.descriptor_digest))]
@@ -172,7 +222,8 @@ class KeyHolderStore:
                 job.envelope_key
                 for entry, job in held
                 if entry.kind in ("release", "job") and entry.round > job.released_round
-            }
+            },
+            actor,
         )
         # The open rounds of a job that still runs here are charged by its own envelopes.
         skipped_ids = {
@@ -182,7 +233,10 @@ class KeyHolderStore:
         }
         entries = [replace(entry, is_merged=True) for entry in batch.entries]
         root = await self.cost_ledger.write_union(batch._replace(entries=entries), skipped_ids)
-        await self.write_state(replace(self.state, cost_ledger=root))
+        job_count = len({entry.descriptor_digest for entry in entries})
+        change: Change = ("key-holder-merge", "cost ledger", f"entries of {format_count(job_count, 'job')}")
+        changes = [change] if root != self.state.cost_ledger else []
+        await self._write_changes(replace(self.state, cost_ledger=root), changes, actor)
 
     async def open_round(self, job: JobKeyRecord, round_number: int) -> JobKeyRecord:
         """Return `job` with a record of the round, which may only be staged."""

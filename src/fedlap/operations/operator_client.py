@@ -17,7 +17,9 @@ from fedlap.protocol import operator_messages as api
 from fedlap.protocol import revocation_messages as revocation_api
 from fedlap.protocol.accountability import (
     AUDIT_LOG_PATH,
+    AUDIT_MERGE_PATH,
     FILE_SIGNATURE_PATH,
+    KEY_HOLDER_AUDIT_LOG_PATH,
     SIGNATURE_PATH,
     AuditEntry,
     AuditLogPage,
@@ -267,11 +269,25 @@ class OperatorClient:
                 return reply
 
     async def read_audit_log(self) -> list[AuditEntry]:
-        """Return all entries, oldest first."""
+        """Return all entries of the profile's servers, in the order of their commits."""
+        return await self._read_audit_pages(AUDIT_LOG_PATH)
+
+    async def read_key_holder_audit_log(self) -> list[AuditEntry]:
+        """Return the entries of the cluster's key holders, or none if another party runs them."""
+        try:
+            return await self._read_audit_pages(KEY_HOLDER_AUDIT_LOG_PATH)
+        except NotFoundError:  # The profile is that of the key holders.
+            return []
+
+    async def merge_audit_page(self, page: AuditLogPage) -> None:
+        """The profile must be that of the key holders."""
+        await self._call_leader("POST", AUDIT_MERGE_PATH, page)
+
+    async def _read_audit_pages(self, path: str) -> list[AuditEntry]:
         entries: list[AuditEntry] = []
         while True:
             page: AuditLogPage = await self._call_leader(
-                "GET", f"{AUDIT_LOG_PATH}?start={len(entries)}", None, AuditLogPage
+                "GET", f"{path}?start={len(entries)}", None, AuditLogPage
             )
             entries += page.entries
             if len(entries) >= page.total_count:

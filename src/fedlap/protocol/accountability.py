@@ -4,16 +4,34 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedlap.protocol.encoding import Message
+from fedlap.protocol.encoding import Count, Message
 
 AUDIT_LOG_PATH = "/operator/v1/audit-log"  # GET ?start=INDEX -> AuditLogPage
+# The same for the key holders of a cluster's own operator. It is empty for those of another party.
+KEY_HOLDER_AUDIT_LOG_PATH = "/operator/v1/key-holders/audit-log"
+# At the key holders.
+AUDIT_PAGE_PATH = "/key-holder/v1/audit-log"  # POST AuditPageRequest -> AuditLogPage
+AUDIT_MERGE_PATH = "/key-holder/v1/audit-log/merge"  # POST AuditLogPage of another history -> empty
 SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/signature"  # GET -> SignatureReply
 # POST FileRequest -> SignatureReply, if the leader's own GGUF export of the version has this digest.
 FILE_SIGNATURE_PATH = "/operator/v1/jobs/{job_id}/versions/{version}/files/{digest}/signature"
 
 MatrixType = Literal["Q8_0", "F16", "F32"]
 AuditAction = Literal[
-    "submit", "expire", "pause", "resume", "cancel", "revoke", "drain", "undrain", "restore", "cdn", "sign"
+    "submit",
+    "expire",
+    "pause",
+    "resume",
+    "cancel",
+    "revoke",
+    "drain",
+    "undrain",
+    "restore",
+    "cdn",
+    "sign",
+    "key-holder-revoke",
+    "key-holder-end-job",
+    "key-holder-merge",
 ]
 
 
@@ -35,6 +53,10 @@ class AuditEntry(Message, frozen=True):
     """For a long revocation: the start and stop index of its entries in the list of revocations."""
     targets: tuple[str, ...] = ()
     """Those entries. Replies and log lines have them, but the stored log does not."""
+
+
+class AuditPageRequest(Message, frozen=True):
+    start: Count = 0
 
 
 class AuditLogPage(Message, frozen=True):

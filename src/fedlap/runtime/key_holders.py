@@ -13,6 +13,7 @@ import aiohttp
 from msgspec.structs import replace
 
 from fedlap.protocol import key_holder_messages as api
+from fedlap.protocol.accountability import AUDIT_PAGE_PATH, AuditLogPage, AuditPageRequest
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.protocol.ledger_messages import (
@@ -204,6 +205,9 @@ class KeyHolderClient:
 
     async def list_jobs(self) -> RecordedJobs:
         return await self._call(JOB_RECORDS_PATH, None, RecordedJobs)
+
+    async def get_audit_page(self, start: int) -> AuditLogPage:
+        return await self._call(AUDIT_PAGE_PATH, AuditPageRequest(start), AuditLogPage)
 
     async def check_coverage(self, request: CoverageRequest) -> Coverage:
         return await self._call(COVERAGE_PATH, request, Coverage)

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import gzip
 import logging
+import re
 from collections.abc import AsyncIterator, Iterable
 
 from aiohttp import web
@@ -82,6 +83,12 @@ async def read_message(
     request: web.Request, message_type: type[MessageT], max_size_bytes: int = DEFAULT_MESSAGE_SIZE_BYTES
 ) -> MessageT:
     return decode_message(await read_body(request, max_size_bytes), message_type)
+
+
+def parse_index(name: str, text: str) -> int:
+    if not re.fullmatch("[0-9]{1,15}", text):
+        raise InvalidInputError(f"{name} must be a non-negative integer, not {text[:20]!r}")
+    return int(text)
 
 
 async def read_body(request: web.Request, max_size_bytes: int) -> bytes:

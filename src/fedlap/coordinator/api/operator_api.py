@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import re
 from collections.abc import Callable, Iterator
 
 import msgspec
@@ -23,13 +22,13 @@ from fedlap.coordinator.api.signatures import ExportSigner
 from fedlap.coordinator.api.staging import BlobStaging
 from fedlap.coordinator.api.submission import Submission, derive_job_id
 from fedlap.coordinator.leader import Leader
-from fedlap.coordinator.state.audit_log import add_targets
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, control_job
 from fedlap.protocol import operator_messages as api
 from fedlap.protocol.accountability import (
     AUDIT_LOG_PATH,
     FILE_SIGNATURE_PATH,
+    KEY_HOLDER_AUDIT_LOG_PATH,
     SIGNATURE_PATH,
     Actor,
     AuditLogPage,
@@ -41,14 +40,14 @@ from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError
 from fedlap.protocol.funnel import FUNNEL_PATH
 from fedlap.protocol.revocation_messages import REVOCATIONS_PATH
+from fedlap.runtime.audit_log import create_page
 from fedlap.runtime.node import NodeContext
 from fedlap.security.roles import USER_ROLES
 from fedlap.transport.file_response import send_file
-from fedlap.transport.server import create_response, get_identity, read_message
+from fedlap.transport.server import create_response, get_identity, parse_index, read_message
 from fedlap.transport.streams import read_limited
 
 _JOB_ROLES = ("submitter", "operator")
-_AUDIT_PAGE_LENGTH = 1000
 _MAX_QUERY_SIZE_BYTES = 2**21
 
 
@@ -60,6 +59,7 @@ class OperatorApi:
         space: DiskSpace,
         require_leader: Callable[[], Leader],
     ) -> None:
+        self._node = node
         self._require_leader = require_leader
         self._retention = Retention(node.config.retained_job_count)
         self._aggregator_peers = node.config.aggregators
@@ -77,6 +77,7 @@ class OperatorApi:
             web.post(api.ELIGIBLE_CLIENTS_PATH, self._count_eligible_clients, roles=USER_ROLES),
             web.get(api.COMMANDS_PATH, self._count_commands, roles=USER_ROLES),
             web.get(AUDIT_LOG_PATH, self._get_audit_log, roles=USER_ROLES),
+            web.get(KEY_HOLDER_AUDIT_LOG_PATH, self._get_key_holder_audit_log, roles=USER_ROLES),
             web.get(SIGNATURE_PATH, self._sign_version, roles=USER_ROLES),
             web.post(FILE_SIGNATURE_PATH, self._sign_file, roles=_JOB_ROLES),
             web.post(api.JOBS_PATH, self._submit_job, roles=_JOB_ROLES),
@@ -259,27 +260,30 @@ class OperatorApi:
         return create_response()
 
     async def _sign_version(self, request: web.Request) -> web.Response:
-        version = _parse_index("version", request.match_info["version"])
+        version = parse_index("version", request.match_info["version"])
         leader = await self._confirm_leader()
         job = leader.store.state.get_job(request.match_info["job_id"])
         return create_response(await self._signer.sign_version(leader, job, version, _get_actor(request)))
 
     async def _sign_file(self, request: web.Request) -> web.Response:
         message = await read_message(request, FileRequest) if request.body_exists else FileRequest()
-        version, digest = _parse_index("version", request.match_info["version"]), request.match_info["digest"]
+        version, digest = parse_index("version", request.match_info["version"]), request.match_info["digest"]
         leader, actor = await self._confirm_leader(), _get_actor(request)
         leader.blobs.store.get_path(digest)  # Refuses a malformed digest.
         job = _get_controlled_job(leader.store.state, request.match_info["job_id"], actor)
         return create_response(await self._signer.sign_file(leader, job, version, actor, digest, message))
 
     async def _get_audit_log(self, request: web.Request) -> web.Response:
-        start = _parse_index("start", request.query.get("start", "0"))
-        state, entries, target_count = (await self._confirm_leader()).store.state, [], 0
-        for entry in state.audit_log[start : start + _AUDIT_PAGE_LENGTH]:
-            entries.append(add_targets(entry, state))
-            if (target_count := target_count + len(entries[-1].targets)) >= _AUDIT_PAGE_LENGTH:
-                break
-        return create_response(AuditLogPage(tuple(entries), len(state.audit_log)))
+        start = parse_index("start", request.query.get("start", "0"))
+        state = (await self._confirm_leader()).store.state
+        return create_response(create_page(state.audit_log, state.revocations, start))
+
+    async def _get_key_holder_audit_log(self, request: web.Request) -> web.Response:
+        start = parse_index("start", request.query.get("start", "0"))
+        await self._confirm_leader()
+        if not (self._node.key_holders.is_configured and self._node.config.operator_holds_keys):
+            return create_response(AuditLogPage((), 0))
+        return create_response(await self._node.key_holders.get_audit_page(start))
 
 
 def _get_controlled_job(state: ServiceState, job_id: str, actor: Actor) -> JobRecord:
@@ -301,9 +305,3 @@ async def _read_submission(request: web.Request, leader: Leader) -> api.JobSubmi
 
 def _get_actor(request: web.Request) -> Actor:
     return Actor(*get_identity(request))
-
-
-def _parse_index(name: str, text: str) -> int:
-    if not re.fullmatch("[0-9]{1,15}", text):
-        raise InvalidInputError(f"{name} must be a non-negative integer, not {text[:20]!r}")
-    return int(text)

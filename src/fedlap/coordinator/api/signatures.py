@@ -17,7 +17,7 @@ from fedlap.model.gguf.exporter import list_gguf_blobs
 from fedlap.model.provenance import compute_signed_digest
 from fedlap.protocol.accountability import Actor, AuditEntry, FileRequest, SignatureReply
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
-from fedlap.runtime.audit_lines import log_audit_entry
+from fedlap.runtime.audit_log import log_audit_entry
 from fedlap.security.manifest_signatures import sign_manifest, verify_manifest_signature
 from fedlap.security.signing_keys import KeyPair
 

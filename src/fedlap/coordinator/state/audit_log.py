@@ -6,10 +6,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol.accountability import Actor, AuditAction, AuditEntry
-
-SERVICE_ACTOR = Actor("service", "fedlap")
-_MAX_LISTED_REVOCATIONS = 100
-_Change = tuple[AuditAction, str, str] | tuple[AuditAction, str, str, tuple[int, int]]
+from fedlap.runtime.audit_log import Change, iterate_revocation_changes
 
 
 def record_changes(old: ServiceState, new: ServiceState, actor: Actor, unix_seconds: float) -> ServiceState:
@@ -18,14 +15,7 @@ def record_changes(old: ServiceState, new: ServiceState, actor: Actor, unix_seco
     return replace(new, audit_log=new.audit_log.append(*entries)) if entries else new
 
 
-def add_targets(entry: AuditEntry, state: ServiceState) -> AuditEntry:
-    """Return `entry` with the revocations that it names by their indexes."""
-    if entry.revocation_range is None:
-        return entry
-    return replace(entry, targets=state.revocations[slice(*entry.revocation_range)])
-
-
-def _iterate_changes(old: ServiceState, new: ServiceState) -> Iterator[_Change]:
+def _iterate_changes(old: ServiceState, new: ServiceState) -> Iterator[Change]:
     old_jobs = {job.job_id: job for job in old.jobs}
     for job in new.jobs:
         if job.job_id not in old_jobs:
@@ -38,15 +28,7 @@ def _iterate_changes(old: ServiceState, new: ServiceState) -> Iterator[_Change]:
     for job in old.jobs:
         if job.job_id not in new_ids:
             yield "expire", job.job_id, f"at version {job.latest_version}, because of retained_job_count"
-    if len(entries := new.revocations[len(old.revocations) :]) > _MAX_LISTED_REVOCATIONS:
-        yield (
-            "revoke",
-            f"{len(entries)} entries",
-            f"from {entries[0]} to {entries[-1]}",
-            (len(old.revocations), len(new.revocations)),
-        )
-    else:
-        yield from (("revoke", entry, "") for entry in entries)
+    yield from iterate_revocation_changes("revoke", new.revocations, len(old.revocations))
     for node_id in sorted(set(old.draining_node_ids) ^ set(new.draining_node_ids)):
         yield "drain" if node_id in new.draining_node_ids else "undrain", node_id, ""
     if new.cdn and new.cdn != old.cdn:

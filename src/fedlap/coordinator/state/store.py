@@ -10,14 +10,14 @@ from typing import NamedTuple, cast
 from msgspec.structs import replace
 
 from fedlap.coordinator.clock import get_time
-from fedlap.coordinator.state.audit_log import SERVICE_ACTOR, add_targets, record_changes
+from fedlap.coordinator.state.audit_log import record_changes
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, start_queued_jobs
 from fedlap.failpoints import current_round
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.device_messages import RecordPosition
 from fedlap.replication.service import Leadership
-from fedlap.runtime.audit_lines import log_audit_entry
+from fedlap.runtime.audit_log import SERVICE_ACTOR, log_latest_entries
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.generations import list_token_keys
 from fedlap.security.roles import USER_ROLES, Role
@@ -37,9 +37,7 @@ class _Update(NamedTuple):
 
 
 def _log_latest_entries(state: ServiceState) -> None:
-    start = len(state.audit_log) - state.unlogged_entry_count
-    for index, entry in enumerate(state.audit_log[start:], start):
-        log_audit_entry(logger, add_targets(entry, state), index=index)
+    log_latest_entries(logger, state.audit_log, state.revocations, state.unlogged_entry_count)
 
 
 class StateStore:

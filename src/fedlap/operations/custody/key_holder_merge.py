@@ -1,4 +1,4 @@
-"""Adds what a former data directory of a key holder has charged and revoked to the running key holders.
+"""Adds the costs, revocations and audit entries of a former data directory to the running key holders.
 
 Keys are never merged: a round could then be released twice.
 """
@@ -16,11 +16,13 @@ from fedlap.key_holder.state import FORMAT_VERSION, KeyHolderState, decode_state
 from fedlap.operations.enrolment import revocation_entries
 from fedlap.operations.enrolment.enrolment_registry import record_revocation
 from fedlap.operations.operator_client import OperatorClient
+from fedlap.protocol.accountability import AuditEntry
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
 from fedlap.protocol.ledger_messages import MAX_MERGE_ENTRY_COUNT, MergeRequest
 from fedlap.protocol.log import LogLoader
 from fedlap.replication.messages import Record
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record
+from fedlap.runtime.audit_log import create_page
 from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
 
@@ -78,6 +80,11 @@ async def merge_history(
     await client.send_revocations(revocations)
     if registry_directory is not None:
         record_revocation(registry_directory, *revocations)
+    audit_log = await LogLoader(blobs.read_blob).load_log(state.audit_log, AuditEntry)
+    start = 0
+    while (page := create_page(audit_log, stored_revocations, start)).entries:
+        await client.merge_audit_page(page)
+        start += len(page.entries)
     batches = await _read_entries(blobs, record.payload or b"", state)
     for batch in batches:
         await _send_entries(client, batch)
