@@ -22,7 +22,7 @@ and, where a name left doubt, their text. They were not run against 0.1.0 in thi
 
 | | Fault | Test |
 |---|---|---|
-| B1 | Aggregators cannot reach each other | `coordinator/test_eviction.py`: `rounds_continue_through_each_partial_failure_and_the_aggregator_returns` |
+| B1 | Aggregators cannot reach each other | `deterministic/test_readmission.py`: `rounds_continue_through_each_partial_failure_and_the_aggregator_returns` |
 | B2 | One aggregator's link is slow | `deterministic/test_partial_failures.py`: `job_continues_through_a_partial_failure` |
 | B3 | The leader's fsync hangs | The same test |
 | B4 | Followers cannot connect to the leader | The same test |

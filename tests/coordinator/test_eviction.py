@@ -1,14 +1,10 @@
-"""Aggregators that answer the leader but block rounds are evicted, and readmitted when they recover."""
+"""Which aggregator is evicted for a failed link, and how a dead one is reported."""
 
-import asyncio
-import contextlib
-import contextvars
 import itertools
 import random
 
 import pytest
 
-from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.coordinator.links.verdict import (
     LEADER_ID,
     Probe,
@@ -19,16 +15,11 @@ from fedlap.coordinator.links.verdict import (
 )
 from fedlap.operations.cluster.diagnosis import diagnose_cluster
 from fedlap.operations.cluster.drain import drain_aggregator
-from fedlap.operations.cluster.provisioning import get_node_directory
-from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.probe_messages import LinkResult
-from fedlap.runtime.config import load_node_config
-from fedlap.transport.http_client import HttpClient, get_origin
-from tests.coordinator.fleet import run_clients, run_servers, wait_for_status
 from tests.support.clients import Device
 from tests.support.cluster import run_cluster, wait_until
-from tests.support.trainer import TinyTrainer, submit_tiny_job
+from tests.support.trainer import submit_tiny_job
 
 UPDATE_COUNTS = {"a": 5, "b": 3, "c": 4}
 
@@ -108,73 +99,6 @@ def test_an_aggregator_that_is_slow_like_all_others_is_not_lost():
     assert is_aggregator_lost(2, is_timeout=False, has_other_answered=False)
     assert is_aggregator_lost(2, is_timeout=True, has_other_answered=True)
     assert not is_aggregator_lost(3, is_timeout=True, has_other_answered=False)
-
-
-class FaultyNetwork:
-    """Fails the nodes' requests by (source, target). The tasks of a node inherit its id."""
-
-    def __init__(self, monkeypatch):
-        self.node_id = contextvars.ContextVar("node_id", default=None)
-        self.node_ids_by_url, self.faults = {}, {}
-        send_request, read_sums = HttpClient.request, OpenRound.read_sums
-
-        @contextlib.asynccontextmanager
-        async def send_faulty_request(http, method, url, **options):
-            link = (self.node_id.get(), self.node_ids_by_url.get(get_origin(url)))
-            if self.faults.get(link) == "refused":
-                raise UnavailableError("connection refused")
-            await self.wait_for_repair(link)
-            async with send_request(http, method, url, **options) as response:
-                yield response
-
-        async def read_faulty_sums(open_round, *arguments):
-            await self.wait_for_repair((self.node_id.get(), "disk"))
-            return await read_sums(open_round, *arguments)
-
-        monkeypatch.setattr(HttpClient, "request", send_faulty_request)
-        monkeypatch.setattr(OpenRound, "read_sums", read_faulty_sums)
-
-    async def wait_for_repair(self, link):
-        while link in self.faults:
-            await asyncio.sleep(0.02)
-
-
-async def test_rounds_continue_through_each_partial_failure_and_the_aggregator_returns(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedlap.coordinator.links.monitor._MAX_READMISSION_TIMEOUTS", 1)
-    network, first, second = FaultyNetwork(monkeypatch), "aggregator-1", "aggregator-2"
-
-    async def get_problems():
-        return diagnose_cluster(await operator.get_node_statuses()).problems
-
-    async def is_healthy():
-        return not await get_problems()
-
-    async def wait_for_commits():
-        version = (await operator.get_job("tiny")).latest_version
-        await wait_for_status(operator, "tiny", lambda status: status.latest_version >= version + 3)
-
-    async with (
-        run_servers(tmp_path, on_start=network.node_id.set) as operator,
-        run_clients(tmp_path, [TinyTrainer(step_seconds=0.01) for _ in range(6)]),
-    ):
-        for node_id in (first, second, "key-holder-1"):
-            network.node_ids_by_url[load_node_config(get_node_directory(tmp_path, node_id)).url] = node_id
-        spec = JobSpec(rounds=10_000, clients_per_round=6, local_steps=4)
-        await submit_tiny_job(operator, tmp_path / "model", spec)
-        await wait_for_commits()
-        for faults, expected_ids in (
-            ({(first, second): "refused"}, {first}),
-            ({(first, second): "dropped", (second, first): "dropped"}, {first, second}),
-            ({(second, "disk"): "blocked"}, {second}),
-            ({(first, "key-holder-1"): "refused"}, {first}),
-        ):
-            network.faults = faults
-            (problem,) = await wait_until(get_problems)
-            assert (problem.code, problem.node_id in expected_ids) == ("aggregator_evicted", True)
-            assert "requests from" in problem.message
-            await wait_for_commits()
-            network.faults = {}
-            await wait_until(is_healthy)
 
 
 async def test_a_later_leader_reports_a_dead_aggregator_until_it_is_drained_while_the_job_is_paused(tmp_path):
