@@ -61,6 +61,7 @@ class ZeroUpdates:
             *(masking.ring_bits, masking.max_stripes, job.count_parameters(round_number)),
             *(FULL_TIME_SHARE, round_number, digest),
             commitment=digest,
+            format_version=job.format_version,
         )
         self.queries, self.contributions, self.abandoned_digests = [], [], set()
         check_sums = np.zeros(FIRST_STATISTICS_SUM, get_word_dtype(masking.ring_bits))

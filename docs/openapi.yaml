@@ -401,6 +401,8 @@ components:
           default: {}
           description: contributed_rounds of other jobs than job_id.
         format_version: {type: integer, description: '5. A request with another format, or none, is never invited.'}
+        max_job_format: {type: integer, default: 5, description: The client is not invited to a job with a higher
+            format_version. A request without it has 5.}
       required: []
     JobRefusal:
       description: Why the client cannot take part in CheckIn.job_id.
@@ -676,7 +678,7 @@ components:
       type: object
       properties:
         format_version:
-          enum: [1, 2, 3, 4, 5]
+          enum: [1, 2, 3, 4, 5, 6]
           default: 1
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
         spec: {$ref: '#/components/schemas/JobSpec'}
@@ -813,6 +815,8 @@ components:
           - {type: number, exclusiveMinimum: 0, maximum: 10}
           - {type: 'null'}
           default: null
+        range_check:
+          enum: [full, sampled]
         eligibility:
           type: object
           propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}

@@ -21,9 +21,9 @@ from fedlap.aggregation.masking.masked_format import (
     FIRST_VALUE_SUM,
     FIRST_VALUE_WORD,
     HEADER_SIZE_BYTES,
+    MEAN_SAMPLES_PER_SUM,
     MaskedHeader,
 )
-from fedlap.aggregation.masking.range_candidates import MEAN_SAMPLES_PER_SUM
 from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError

@@ -25,9 +25,9 @@ from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_VALUE_WORD,
     PREFIX_SIZE_BYTES,
+    SAMPLE_COUNT,
     MaskedHeader,
 )
-from fedlap.aggregation.masking.range_candidates import SAMPLE_COUNT
 from fedlap.aggregation.masking.range_check import (
     compute_blinding_deviation,
     correlate_blinding,

@@ -12,7 +12,7 @@ export class ManifestChain {
     this.descriptorDigest = computeDigest(descriptorBytes);
     this.descriptor = JSON.parse(descriptorBytes);
     const formatVersion = this.descriptor.format_version ?? 1;
-    if (![1, 2, 3, 4, 5].includes(formatVersion)) throw new Error(`unknown descriptor format_version ${formatVersion}`);
+    if (![1, 2, 3, 4, 5, 6].includes(formatVersion)) throw new Error(`unknown descriptor format_version ${formatVersion}`);
   }
 
   get latestVersion() {

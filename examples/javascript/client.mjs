@@ -209,6 +209,7 @@ export class Client extends EventEmitter {
       // The aggregator defers the refusal while a round that the client has paid for is open.
       ...(message && { is_available: false, refusal: { reason: "policy", message } }),
       format_version: 5,
+      max_job_format: 6,
       attributes: { release: RELEASE },
       job_id: job?.id,
       manifest_version: job?.chain.latestVersion,

@@ -2,7 +2,7 @@
 
 import { createHash, randomBytes } from "node:crypto";
 
-import { addValues, computeCandidateSums, computeTagTable, computeWorstRms, generateKeystream, GROUP_SIZE, SUM_COUNT } from "./candidates.mjs";
+import { addValues, computeCandidateSums, computeSumFactor, computeTagTable, computeWorstRms, generateKeystream, GROUP_SIZE, SUM_COUNT } from "./candidates.mjs";
 import { sealEnvelope } from "./envelope.mjs";
 import { hashUpdate, PREFIX_BYTES, TAG_TABLE_BYTES } from "./hash.mjs";
 import { computeSetIndex, encodeStatistics, FIELD_COUNT, SET_COUNT, SET_WORD_COUNT } from "./statistics.mjs";
@@ -42,8 +42,8 @@ function drawNormals(count) {
 }
 
 /** Return the blinding words for SUM_COUNT standard `normals`. */
-export function computeBlinding(masking, normals) {
-  const deviation = computeBlindingFactor(masking) * SUM_DEVIATION * masking.clip_level;
+export function computeBlinding(masking, normals, sumFactor = 1) {
+  const deviation = computeBlindingFactor(masking) * SUM_DEVIATION * masking.clip_level * sumFactor;
   return normals.map((normal, index) => {
     const start = index - (index % GROUP_SIZE);
     const mean = addValues(normals.slice(start, start + GROUP_SIZE)) / GROUP_SIZE;
@@ -57,16 +57,16 @@ export function computeRmsLimits(masking) {
   return [2.75 * factor + 1.15, factor + 2.3].map((limit) => limit * SUM_DEVIATION * masking.clip_level);
 }
 
-function passesEverySelection(sums, masking) {
+function passesEverySelection(sums, masking, sumFactor) {
   const limits = computeRmsLimits(masking);
-  return computeWorstRms(sums).every((rms, index) => rms <= limits[index]);
+  return computeWorstRms(sums).every((rms, index) => rms <= sumFactor * limits[index]);
 }
 
 function encodeHeader(fields, commitment = "") {
   const { ringBits, stripeCount, parameterCount, timeShare, round, baseDigest, normFactor = FULL_NORM_FACTOR } = fields;
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
-  header.set([5, ringBits], 4);
+  header.set([fields.formatVersion ?? 5, ringBits], 4);
   header.writeUInt16LE(stripeCount, 6);
   [parameterCount, timeShare, round, normFactor].forEach((value, index) => header.writeUInt32LE(value, 8 + 4 * index));
   header.write(baseDigest, 24, "hex");
@@ -115,8 +115,9 @@ export function encodeWords(fields, { blinding, setIndex, salt, statistics, leve
 }
 
 /** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the statistics. */
-export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, descriptorDigest }, credential) {
-  fields = { ...fields, ringBits: masking.ring_bits, parameterCount: delta.length };
+export function encodeMaskedUpdate(delta, fields, { descriptor, descriptorDigest }, credential) {
+  const { masking, format_version: formatVersion } = descriptor;
+  fields = { ...fields, formatVersion, ringBits: masking.ring_bits, parameterCount: delta.length };
   const maskSeed = randomBytes(16);
   const clipLevel = masking.clip_level * ((fields.normFactor ?? FULL_NORM_FACTOR) / FULL_NORM_FACTOR);
   const maxNorm = clipLevel * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
@@ -124,11 +125,12 @@ export function encodeMaskedUpdate(delta, fields, { descriptor: { masking }, des
   const statistics = encodeStatistics(fields.statistics ?? {}, masking, drawUniforms(FIELD_COUNT));
   const setIndex = computeSetIndex(masking, descriptorDigest, credential);
   const salt = drawUniforms(SALT_WORDS).map((uniform) => Math.floor(uniform * 2 ** 32));
+  const sumFactor = masking.guarantee ? computeSumFactor(formatVersion, levels.length) : 1;
   let encoded;
   do {
-    const words = { blinding: computeBlinding(masking, drawNormals(SUM_COUNT)), setIndex, salt, statistics, levels };
+    const words = { blinding: computeBlinding(masking, drawNormals(SUM_COUNT), sumFactor), setIndex, salt, statistics, levels };
     encoded = encodeWords(fields, words, maskSeed, Boolean(masking.guarantee));
-  } while (masking.guarantee && !passesEverySelection(encoded.sums, masking));
+  } while (masking.guarantee && !passesEverySelection(encoded.sums, masking, sumFactor));
   const envelope = sealEnvelope(
     { mask_seed: maskSeed.toString("hex"), credential, set_digest: encoded.setDigest },
     { publicKey: masking.envelope_key.public_key, descriptorDigest, header: encoded.header },

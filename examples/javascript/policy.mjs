@@ -42,7 +42,7 @@ export function findPolicyViolation(descriptor, privacy) {
   const { job_id: jobId, masking } = descriptor;
   if (!privacy) return "the profile has no [privacy] table";
   if (privacy.error) return "the profile's [privacy] table cannot be read";
-  if (descriptor.format_version !== 5) return `the job has format ${descriptor.format_version}, which no longer runs`;
+  if (![5, 6].includes(descriptor.format_version)) return `the job has format ${descriptor.format_version}, which no longer runs`;
   if (descriptor.comparison) return "this client does not take part in evaluation jobs";
   if (descriptor.spec.periods?.length) return "the job names periods, and this client does not date its data";
   if (privacy.budget_period !== undefined) return "the policy has a budget period, and this client does not date its data";

@@ -12,8 +12,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation.masking import range_check
-from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, CANDIDATE_COUNT
-from fedlap.aggregation.masking.range_candidates import MEAN_SAMPLES_PER_SUM
+from fedlap.aggregation.masking.masked_format import (
+    BLINDING_WORD_COUNT,
+    CANDIDATE_COUNT,
+    MEAN_SAMPLES_PER_SUM,
+)
 from tests.support.masking import MaskedJob
 
 NOISE_MULTIPLIERS = (0.5, 0.65, 1.0, 1.66, 3.74, 7.9)

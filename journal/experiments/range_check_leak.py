@@ -15,8 +15,12 @@ import numpy as np
 from benchmarks.privacy import planted_secret as benchmark
 from benchmarks.privacy.parties import Parties, run_range_check
 from benchmarks.privacy.planted_secret import CANDIDATE_COUNT, TARGET_COUNT
-from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_WORD, MaskedHeader
-from fedlap.aggregation.masking.range_candidates import SAMPLE_COUNT
+from fedlap.aggregation.masking.masked_format import (
+    BLINDING_WORD_COUNT,
+    FIRST_VALUE_WORD,
+    SAMPLE_COUNT,
+    MaskedHeader,
+)
 from fedlap.aggregation.masking.range_check import draw_samples
 from fedlap.codec.sampling import SKIP_BIT
 from fedlap.codec.stripes import get_block_values

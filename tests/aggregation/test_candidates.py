@@ -83,7 +83,7 @@ def test_blinding_that_would_fail_a_selection_is_drawn_again(monkeypatch, normal
     sums = unmask_candidates(job, payload)
     first_blinding = compute_blinding_deviation(job.masking) * correlate_blinding(job.masking, first_normals)
     assert sums.mean(axis=0) @ first_blinding < 0.75 * first_blinding @ first_blinding
-    assert passes_every_selection(sums, job.masking)
+    assert passes_every_selection(sums, job.masking, 1.0)
     validate_payload(job, payload)
 
 

@@ -281,7 +281,6 @@ def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon, l
     assert sum(check_range(job, harmful) for _ in range(40)) < 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range check samples the words")
 def test_range_check_refuses_a_private_update_with_a_few_huge_values():
     """journal/harmful-clients.md has what 0.1% of a cohort do with such updates."""
     job = MaskedJob(2**18, privacy_epsilon=8, upload_bits=16, fleet_size=400)

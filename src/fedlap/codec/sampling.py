@@ -70,12 +70,29 @@ def add_piece_samples(
 
 
 @compile_kernel
-def combine_draws(sum_draws: UnsignedWords, draws: UnsignedWords, sample_count: int) -> UnsignedWords:
+def add_to_buckets(buckets: UnsignedWords, draws: Bits, words: Bits | UnsignedWords) -> None:
+    """Add each word to a bucket. Bit 0 of its 16-bit draw gives the sign, and the other bits the bucket."""
+    for position in range(min(draws.size, words.size)):
+        draw = np.int64(draws[position])
+        sign, bucket_index = 2 * (draw & 1) - 1, np.uint64((draw >> 1) * buckets.size >> 15)
+        buckets[bucket_index] += sign * np.int64(words[position])
+
+
+@compile_kernel
+def combine_draws(
+    sum_draws: UnsignedWords, draws: UnsignedWords, sample_count: int, has_buckets: bool
+) -> UnsignedWords:
     """Return `draws` with the sums of `sum_draws`. Of the first `sample_count`, 1 in 32 gets SKIP_BIT.
 
     A client can search for `sum_draws` that give each sum an even number of samples. Skipping undoes that.
+    If `has_buckets`, nothing is skipped: `sum_draws` give the group of four, and `draws` the sum within it.
     """
     combined = np.empty(draws.size, np.uint32)
+    if has_buckets:
+        for position in range(draws.size):
+            group_bits = sum_draws[position] & SKIP_BIT - 4
+            combined[position] = np.int64(draws[position]) & (-2 * SKIP_BIT | 3) | group_bits
+        return combined
     for position in range(draws.size):
         draw = np.int64(draws[position])
         is_skipped = position < sample_count and draw & SKIP_BIT - 1 == 0
@@ -91,6 +108,7 @@ def add_candidate_samples(
     masks: Bits | UnsignedWords,
     first_value_word: int,
     sample_count: int,
+    has_buckets: bool,
 ) -> None:
     """Add to sums[c, :, 0] the samples of `words` for row c + 1 of `draws`, and to sums[c, :, 1] of `masks`.
 
@@ -99,7 +117,7 @@ def add_candidate_samples(
     """
     draw_count = draws.shape[1]
     for candidate in range(sums.shape[0]):
-        combined = combine_draws(draws[0], draws[candidate + 1], sample_count)
+        combined = combine_draws(draws[0], draws[candidate + 1], sample_count, has_buckets)
         indices = locate_samples(combined, 0, sample_count, words.size - first_value_word)
         for position in range(sample_count, draw_count):
             indices[position] = position - draw_count

@@ -18,6 +18,7 @@ from fedlap.codec.sampling import (
     add_candidate_samples,
     add_piece_samples,
     add_samples,
+    add_to_buckets,
     combine_draws,
     locate_samples,
 )
@@ -40,14 +41,15 @@ def compile_kernels() -> None:
         packed = pack_words(words, 12)
         add_words(words, packed, 12)
         add_candidate_samples(
-            np.zeros((1, 64, 2), np.uint32), np.zeros((2, 1), np.uint32), words, words, 0, 1
+            np.zeros((1, 64, 2), np.uint32), np.zeros((2, 1), np.uint32), words, words, 0, 1, False
         )
+        add_to_buckets(np.zeros(1, np.uint32), np.zeros(2, np.uint16), words)
         zero, values = np.float32(0), view_read_only(np.zeros(2), np.float32)
         add_rounded_levels(words, values, np.zeros(2, np.uint16), zero, zero)
     transform_to_normals(np.zeros(3, np.uint64), np.empty(2))
     draws = np.zeros(1, np.uint32)
     add_samples(
-        draws, combine_draws(draws, draws, 1), gather_words(packed, locate_samples(draws, 0, 1, 1), 12)
+        draws, combine_draws(draws, draws, 1, False), gather_words(packed, locate_samples(draws, 0, 1, 1), 12)
     )
     add_piece_samples(draws, draws, chunk, 0, 0, 1, 12)
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")

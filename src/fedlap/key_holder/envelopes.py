@@ -1,7 +1,8 @@
 """Opens and judges envelopes. A hint does the costly part while the upload is still arriving."""
 
+import asyncio
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
@@ -13,7 +14,7 @@ from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.state import JobKeyRecord
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import FULL_CHECK_FORMAT_VERSION, JobDescriptor
 from fedlap.protocol.key_holder_messages import RangeQuery, RoundReference, UploadHint
 from fedlap.security.tokens import TokenVerifier
 
@@ -30,7 +31,7 @@ class _OpenedEnvelope:
 
 
 class EnvelopeChecker:
-    """Serves one round. A call takes under a millisecond, and no result depends on the hints."""
+    """Serves one round. After open_ahead a call takes under a millisecond. No result depends on the hints."""
 
     def __init__(
         self,
@@ -47,6 +48,16 @@ class EnvelopeChecker:
         self._get_confirmed_time = get_confirmed_time
         self._opened: dict[UploadHint, _OpenedEnvelope] = {}
         self._opened_counts: Counter[str] = Counter()
+        self._opened_ahead: dict[UploadHint, _OpenedEnvelope | None] = {}
+
+    async def open_ahead(self, items: Iterable[UploadHint | RangeQuery]) -> None:
+        """Open the envelopes of the next calls on threads, if the range check generates whole masks."""
+        if self._descriptor.format_version == FULL_CHECK_FORMAT_VERSION:
+            hints = {UploadHint(item.prefix, item.seed) for item in items}.difference(self._opened)
+            envelopes = await asyncio.gather(
+                *(asyncio.to_thread(self._open_envelope, item) for item in hints)
+            )
+            self._opened_ahead = dict(zip(hints, envelopes, strict=True))
 
     def prepare_check(self, hint: UploadHint) -> Mask | None:
         """Return the mask of `hint` if it is worth summing ahead."""
@@ -75,7 +86,9 @@ class EnvelopeChecker:
 
     def _load_envelope(self, hint: UploadHint) -> _OpenedEnvelope | None:
         """Keep a few envelopes per credential, so that a repeated request adds no work to an overload."""
-        if (opened := self._opened.get(hint)) is None and (opened := self._open_envelope(hint)) is not None:
+        if opened := self._opened.get(hint):
+            return opened
+        if opened := self._opened_ahead.get(hint) or self._open_envelope(hint):
             subject = self._find_subject(opened.content)
             if subject is not None and self._opened_counts[subject] < _MAX_CACHED_ENVELOPES_PER_CREDENTIAL:
                 self._opened_counts[subject] += 1

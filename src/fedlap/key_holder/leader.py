@@ -60,7 +60,7 @@ _ENVELOPES_PER_SLICE = 16
 _TIMEOUT_SECONDS_PER_CLIENT = 1e-3
 _MAX_TIMEOUT_SECONDS = 5.0
 
-ItemT = TypeVar("ItemT")
+ItemT = TypeVar("ItemT", api.UploadHint, api.RangeQuery)
 ResultT = TypeVar("ResultT")
 
 logger = logging.getLogger(__name__)
@@ -289,11 +289,13 @@ class KeyHolderLeader:
             _TIMEOUT_SECONDS_PER_CLIENT * self._cache.count_clients_per_round(), _MAX_TIMEOUT_SECONDS
         )
         checker = self._get_checker(request.round, job, descriptor)
-        if masks := list(filter(None, await self._map_in_turn(checker.prepare_check, request.hints))):
+        if masks := list(
+            filter(None, await self._map_in_turn(checker, checker.prepare_check, request.hints))
+        ):
             await self._queue_masks(request.round, masks)
         if not request.queries:
             return api.CheckReply(())
-        envelopes = await self._map_in_turn(checker.check_envelope, request.queries)
+        envelopes = await self._map_in_turn(checker, checker.check_envelope, request.queries)
         check = _PendingCheck(request.round, envelopes)
         self._pending_checks.append(check)
         self._changed.notify()
@@ -359,13 +361,14 @@ class KeyHolderLeader:
             raise InvalidInputError(f"the key holders' new policy or identity key forbids it: {violation}")
 
     async def _map_in_turn(
-        self, function: Callable[[ItemT], ResultT], items: Sequence[ItemT]
+        self, checker: EnvelopeChecker, function: Callable[[ItemT], ResultT], items: Sequence[ItemT]
     ) -> list[ResultT]:
-        """Run on the event loop in short slices. Threads would only contend for the interpreter lock."""
+        """Run on the event loop in short slices. Only whole masks are worth the cost of threads."""
         results: list[ResultT] = []
         for start in range(0, len(items), _ENVELOPES_PER_SLICE):
             async with self._check_lock:
-                results += map(function, items[start : start + _ENVELOPES_PER_SLICE])
+                await checker.open_ahead(batch := items[start : start + _ENVELOPES_PER_SLICE])
+                results += map(function, batch)
                 await asyncio.sleep(0)
         return results
 

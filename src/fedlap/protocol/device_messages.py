@@ -9,7 +9,7 @@ from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.cdn import CdnAccess
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds, SiteName
 from fedlap.protocol.errors import ForbiddenError
-from fedlap.protocol.job import FORMAT_VERSION
+from fedlap.protocol.job import FORMAT_VERSION, FULL_CHECK_FORMAT_VERSION
 from fedlap.protocol.privacy import BudgetReport
 
 CHECK_IN_PATH = "/v1/check-in"
@@ -115,6 +115,8 @@ class CheckIn(Message, frozen=True):
     # A value from a factory is always encoded.
     format_version: int = msgspec.field(default_factory=lambda: FORMAT_VERSION)
     """5. A request with another format, or none, is never invited."""
+    max_job_format: int = msgspec.field(default_factory=lambda: FULL_CHECK_FORMAT_VERSION)
+    """The client is not invited to a job with a higher format_version. A request without it has 5."""
 
     @property
     def is_job_declined(self) -> bool:
@@ -136,6 +138,7 @@ class CheckIn(Message, frozen=True):
             task_end_seconds=self.task_end_seconds,
             declined_job_ids=declined_ids,
             other_job_rounds=rounds,
+            max_job_format=self.max_job_format,
         )
 
 

@@ -25,7 +25,9 @@ from fedlap.protocol.privacy import (
 UploadBits = Literal[2, 4, 8, 16]
 
 FORMAT_VERSION: Final = 5
-"""Of every job that runs, and of the messages and updates of its clients."""
+"""Of the clients' messages, and the lowest one of a job that runs. A masked update has that of its job."""
+FULL_CHECK_FORMAT_VERSION: Final = 6
+"""Of a private job whose range check sums every word. Clients of release 0.5.0 cannot take part in it."""
 MAX_ROUNDS = 10_000
 MAX_CLIENTS_PER_ROUND = 50_000
 MAX_UPDATE_WEIGHT = 65_536
@@ -100,6 +102,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Clients that will take part: more need less noise. None is the number that is enrolled."""
     update_rms: _Rate | None = None
     """RMS of a typical update, near which masked updates are clipped. None derives it for Adam."""
+    range_check: Literal["full", "sampled"] | msgspec.UnsetType = msgspec.UNSET
+    """Of a private job. "sampled" admits clients of release 0.5.0, but misses a few huge values."""
     eligibility: Eligibility = msgspec.field(default_factory=dict)
     """Only clients whose attributes meet every condition are invited."""
     priority: Annotated[float, msgspec.Meta(ge=0.01, le=100)] = 1.0
@@ -154,8 +158,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
 class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     """The immutable definition of a job. Its digest is the parent of version 0's manifest."""
 
-    format_version: Literal[1, 2, 3, 4, 5] = 1
-    """FORMAT_VERSION in a new job. See is_retired for the others."""
+    format_version: Literal[1, 2, 3, 4, 5, 6] = 1
+    """FORMAT_VERSION or FULL_CHECK_FORMAT_VERSION in a new job. See is_retired for the others."""
     job_id: Identifier
     spec: JobSpec
     layout: ModelLayout

@@ -5,9 +5,10 @@ import math
 import numpy as np
 
 from fedlap.aggregation.masking.masked import compute_sum_limit
-from fedlap.aggregation.masking.range_candidates import MEAN_SAMPLES_PER_SUM, SAMPLE_COUNT
+from fedlap.aggregation.masking.masked_format import MEAN_SAMPLES_PER_SUM, SAMPLE_COUNT
 from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.codec.kernels import Floats
+from fedlap.protocol.job import FULL_CHECK_FORMAT_VERSION
 from fedlap.rehearsal.model_state import ModelState
 from fedlap.rehearsal.settings import RehearsalSettings
 
@@ -32,12 +33,16 @@ def add_harmful_updates(
     if masking is None:
         return (mean + job.max_update_rms * direction).astype(np.float32)
     limit = masking.scale / divisor * compute_sum_limit(masking, job.count_parameters(number), honest_count)
+    # A harmful client omits the blinding, and uses its allowance for the values.
+    level = compute_max_sum_rms(model.planned_job.get_masking()) / math.sqrt(MEAN_SAMPLES_PER_SUM)
     if settings.harmful_update == "dense":
-        # A harmful client omits the blinding, and uses its allowance for the values.
-        level = compute_max_sum_rms(model.planned_job.get_masking()) / math.sqrt(MEAN_SAMPLES_PER_SUM)
         return np.clip(mean + masking.scale * level * direction, -limit, limit).astype(np.float32)
     fraction = np.random.default_rng([job.spec.seed, number]).random()
-    indices = np.argsort(-np.abs(direction))[: int(harmful_count * _UNSAMPLED_SHARE * mean.size + fraction)]
+    share = harmful_count * _UNSAMPLED_SHARE
+    if model.planned_job.format_version == FULL_CHECK_FORMAT_VERSION:
+        # The check limits the L2 norm, which the harmful clients concentrate on the same values.
+        share = (masking.scale * level * harmful_count / divisor / limit) ** 2
+    indices = np.argsort(-np.abs(direction))[: int(share * mean.size + fraction)]
     mean = mean.copy()
     mean[indices] = limit * np.sign(direction[indices])
     return mean

@@ -79,7 +79,8 @@ def list_runs(
     if not 1 <= (run_count := math.prod(map(len, sweep.values()))) <= MAX_RUN_COUNT:
         raise InvalidInputError(f"the sweep has {run_count:,} runs, expected 1 to {MAX_RUN_COUNT}")
     combinations = (dict(zip(sweep, values, strict=True)) for values in itertools.product(*sweep.values()))
-    return [_create_run({**asdict(spec), **overrides, **item}, item) for item in combinations]
+    settings = {key: value for key, value in asdict(spec).items() if value is not msgspec.UNSET}
+    return [_create_run({**settings, **overrides, **item}, item) for item in combinations]
 
 
 def _refuse_unmodelled_keys(spec: JobSpec) -> None:

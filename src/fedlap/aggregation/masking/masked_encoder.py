@@ -67,6 +67,7 @@ class MaskedEncoder(UpdateEncoder):
             base_digest=terms.base_digest,
             commitment=_PENDING_COMMITMENT if masking.guarantee else "",
             norm_factor=metadata.norm_factor,
+            format_version=job.format_version,
         )
         header.check_limits(job, terms.round)
         norm_share = header.norm_factor / FULL_NORM_FACTOR
@@ -152,7 +153,7 @@ class MaskedEncoder(UpdateEncoder):
             packed_words[: len(leading_words)] = leading_words
             self.header = dataclasses.replace(self.header, commitment=hash_update(payload).commitment)
             masked_sums, sums = compute_candidate_sums(self.header, packed_words, masks)
-            if passes_every_selection(sums, self._masking):
+            if passes_every_selection(sums, self._masking, self.header.sum_factor):
                 self.prefix = self._seal_header() + leading_words
                 self.suffix = compute_tag_table(self._mask_seed, masked_sums)
                 payload[: len(self.prefix)] = self.prefix
@@ -170,9 +171,8 @@ class MaskedEncoder(UpdateEncoder):
             self._masking, generate_normals(self._blinding_seed, attempt * count, count)
         )
         words = self._generate_masks(0, count)
-        words += (
-            np.rint(compute_blinding_deviation(self._masking) * blinding).astype(np.int64).astype(words.dtype)
-        )
+        deviation = compute_blinding_deviation(self._masking) * self.header.sum_factor
+        words += np.rint(deviation * blinding).astype(np.int64).astype(words.dtype)
         return pack_words(np.concatenate((words, self._leading_summed_words)), self.header.ring_bits)
 
     def _generate_masks(self, word_index: int, count: int) -> Words:

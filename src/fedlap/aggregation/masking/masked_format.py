@@ -7,6 +7,7 @@ Word i is masked with word i of the mask's keystream. Under a guarantee the
 header has a commitment to the words, and the tags of range_candidates.py follow them.
 """
 
+import math
 import struct
 from dataclasses import dataclass
 from typing import Self
@@ -19,7 +20,7 @@ from fedlap.codec.ring import Words
 from fedlap.codec.stripes import get_trained_values
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
-from fedlap.protocol.job import FORMAT_VERSION, JobDescriptor
+from fedlap.protocol.job import FORMAT_VERSION, FULL_CHECK_FORMAT_VERSION, JobDescriptor
 from fedlap.protocol.privacy import FULL_NORM_FACTOR, STRIPE_COUNT
 
 _MAGIC = b"FLUP"
@@ -30,8 +31,13 @@ BLINDING_WORD_COUNT = 32
 CHECK_WORD_COUNT = 14
 FIRST_STATISTICS_SUM = 38
 FIRST_VALUE_SUM = 128
+FIRST_STATISTICS_WORD = BLINDING_WORD_COUNT + FIRST_STATISTICS_SUM
 FIRST_VALUE_WORD = BLINDING_WORD_COUNT + FIRST_VALUE_SUM
 FULL_TIME_SHARE = 16
+# Each sample joins a random sum. With a fixed, even number in each, an update with every word at half the
+# ring would pass, and with a fixed position, a client could confine its harm to one sum.
+MEAN_SAMPLES_PER_SUM = 1024 * 2 / 3
+SAMPLE_COUNT = int(BLINDING_WORD_COUNT * MEAN_SAMPLES_PER_SUM)
 CANDIDATE_COUNT = 32
 TAG_SIZE_BYTES = 4
 TAG_TABLE_SIZE_BYTES = CANDIDATE_COUNT * BLINDING_WORD_COUNT * TAG_SIZE_BYTES
@@ -39,6 +45,11 @@ TAG_TABLE_SIZE_BYTES = CANDIDATE_COUNT * BLINDING_WORD_COUNT * TAG_SIZE_BYTES
 
 def count_summed_words(parameter_count: int, stripe_count: int) -> int:
     return FIRST_VALUE_SUM + get_trained_values(parameter_count, STRIPE_COUNT).count_words(stripe_count)
+
+
+def compute_bucket_factor(value_word_count: int) -> float:
+    """Return the deviation of a range check's sum over all words, divided by that of a sampled sum."""
+    return math.sqrt(max(value_word_count / SAMPLE_COUNT, 1.0))
 
 
 def get_sum_offset(sum_index: int, ring_bits: int) -> int:
@@ -68,6 +79,8 @@ class MaskedHeader:
     """UpdateHash.commitment. Empty, and encoded as zeros, in a job without a guarantee."""
     norm_factor: int = FULL_NORM_FACTOR
     """The limit on the levels' L2 norm, in units of 1 / FULL_NORM_FACTOR of the job's norm."""
+    format_version: int = FORMAT_VERSION
+    """That of the job."""
 
     @property
     def sum_count(self) -> int:
@@ -77,6 +90,17 @@ class MaskedHeader:
     @property
     def value_word_count(self) -> int:
         return self.sum_count - FIRST_VALUE_SUM
+
+    @property
+    def has_buckets(self) -> bool:
+        """Whether the range check sums the buckets of range_buckets.py, instead of sampled words."""
+        is_full_check = self.format_version == FULL_CHECK_FORMAT_VERSION and bool(self.commitment)
+        return is_full_check and self.value_word_count > SAMPLE_COUNT
+
+    @property
+    def sum_factor(self) -> float:
+        """The factor on the range check's blinding and limits."""
+        return compute_bucket_factor(self.value_word_count) if self.has_buckets else 1.0
 
     @property
     def tag_table_offset(self) -> int:
@@ -95,7 +119,7 @@ class MaskedHeader:
         return _HEADER.pack(
             *(
                 _MAGIC,
-                FORMAT_VERSION,
+                self.format_version,
                 self.ring_bits,
                 self.stripe_count,
                 self.parameter_count,
@@ -110,11 +134,10 @@ class MaskedHeader:
         if len(header) < HEADER_SIZE_BYTES:
             raise InvalidUpdateError("size", f"update has {len(header)} bytes, fewer than its header")
         magic, version, *fields, norm_factor, base, commitment = _HEADER.unpack(header)
-        if (magic, version) != (_MAGIC, FORMAT_VERSION):
-            raise InvalidUpdateError(
-                "format", f"header is not that of a masked update of format {FORMAT_VERSION}"
-            )
-        fields += [base.hex(), commitment.hex() if any(commitment) else "", norm_factor]
+        if magic != _MAGIC or version not in (FORMAT_VERSION, FULL_CHECK_FORMAT_VERSION):
+            versions = f"{FORMAT_VERSION} or {FULL_CHECK_FORMAT_VERSION}"
+            raise InvalidUpdateError("format", f"header is not that of a masked update of format {versions}")
+        fields += [base.hex(), commitment.hex() if any(commitment) else "", norm_factor, version]
         return cls(*fields)
 
     def check_limits(self, job: JobDescriptor, round_number: int) -> None:
@@ -122,6 +145,9 @@ class MaskedHeader:
         masking = job.get_masking()
         if self.round != round_number:
             raise InvalidUpdateError("base", f"round is {self.round}, expected {round_number}")
+        if self.format_version != job.format_version:
+            message = f"format_version is {self.format_version}, expected {job.format_version}"
+            raise InvalidUpdateError("format", message)
         if self.ring_bits != masking.ring_bits:
             raise InvalidUpdateError("format", f"ring_bits is {self.ring_bits}, expected {masking.ring_bits}")
         if bool(self.commitment) != (masking.guarantee is not None):

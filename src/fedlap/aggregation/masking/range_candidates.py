@@ -19,18 +19,16 @@ from fedlap.aggregation.masking.masked_format import (
     FIRST_STATISTICS_SUM,
     FIRST_VALUE_SUM,
     FIRST_VALUE_WORD,
+    SAMPLE_COUNT,
     TAG_SIZE_BYTES,
     MaskedHeader,
 )
+from fedlap.aggregation.masking.range_buckets import sum_word_buckets
 from fedlap.codec.kernels import Buffer
 from fedlap.codec.ring import Words, add_words, centre_words
 from fedlap.codec.sampling import UnsignedWords, add_candidate_samples, combine_draws
 from fedlap.protocol.privacy import SUM_GROUP_SIZE
 
-# Each sample joins a random sum. With a fixed, even number in each, an update with every word at half the
-# ring would pass, and with a fixed position, a client could confine its harm to one sum.
-MEAN_SAMPLES_PER_SUM = 1024 * 2 / 3
-SAMPLE_COUNT = int(BLINDING_WORD_COUNT * MEAN_SAMPLES_PER_SUM)
 DRAW_COUNT = SAMPLE_COUNT + FIRST_VALUE_SUM - FIRST_STATISTICS_SUM
 """One draw for each sample, then one for each statistics word."""
 _TAGGED_BLOCK = np.dtype([("index", "u1"), ("candidate", "u1"), ("sum", "<u4"), ("padding", "V10")])
@@ -55,7 +53,8 @@ def draw_selected_candidates(header: MaskedHeader, seed: bytes, start: int, stop
     sum_draws = generate_words(draw_seed, start, stop - start, "<u4")
     offsets = (select_candidates(seed).astype(np.int64) + 1) * DRAW_COUNT
     indices = offsets.take(sum_draws % BLINDING_WORD_COUNT) + np.arange(start, stop)
-    return combine_draws(sum_draws, sample_words(draw_seed, indices, "<u4"), SAMPLE_COUNT - start)
+    draws = sample_words(draw_seed, indices, "<u4")
+    return combine_draws(sum_draws, draws, SAMPLE_COUNT - start, header.has_buckets)
 
 
 def compute_candidate_sums(
@@ -65,10 +64,12 @@ def compute_candidate_sums(
     ring_bits, draw_seed = header.ring_bits, _derive_draw_seed(header)
     words = np.zeros_like(masks)
     add_words(words, packed_words, ring_bits, 1)
+    if header.has_buckets:
+        words, masks = sum_word_buckets(header, words), sum_word_buckets(header, masks)
     draws = generate_words(draw_seed, 0, (CANDIDATE_COUNT + 1) * DRAW_COUNT, "<u4").reshape(-1, DRAW_COUNT)
     sums = np.zeros((CANDIDATE_COUNT, 2 * BLINDING_WORD_COUNT, 2), np.uint32)
     sums[:, :BLINDING_WORD_COUNT] = np.stack((words[:BLINDING_WORD_COUNT], masks[:BLINDING_WORD_COUNT]), 1)
-    add_candidate_samples(sums, draws, words, masks, FIRST_VALUE_WORD, SAMPLE_COUNT)
+    add_candidate_samples(sums, draws, words, masks, FIRST_VALUE_WORD, SAMPLE_COUNT, header.has_buckets)
     masked_sums, mask_sums = np.moveaxis(sums[:, :BLINDING_WORD_COUNT], 2, 0) & np.uint32(2**ring_bits - 1)
     return masked_sums, centre_words(masked_sums - mask_sums, ring_bits)
 

@@ -3,7 +3,8 @@
 The aggregator computes random sums of the masked words at positions that the client cannot predict. The key
 holders compute the same sums of the mask, and judge the differences. The client has blinded each sum
 with noise, so that they tell the key holders next to nothing. See journal/range-check.md. Under a
-guarantee, range_candidates.py keeps the verdict from telling the aggregator anything.
+guarantee, range_candidates.py keeps the verdict from telling the aggregator anything, and
+range_buckets.py makes the sums cover every word.
 
 A harmful client omits the blinding and spends its allowance on values. So under a guarantee the total
 of each group has little blinding and a tight limit, and the differences within a group have more blinding,
@@ -24,13 +25,14 @@ from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_STATISTICS_SUM,
     FIRST_VALUE_WORD,
+    MEAN_SAMPLES_PER_SUM,
     PREFIX_SIZE_BYTES,
+    SAMPLE_COUNT,
     MaskedHeader,
 )
+from fedlap.aggregation.masking.range_buckets import BucketSums, sum_mask_buckets
 from fedlap.aggregation.masking.range_candidates import (
     DRAW_COUNT,
-    MEAN_SAMPLES_PER_SUM,
-    SAMPLE_COUNT,
     compute_tags,
     derive_tag_key,
     draw_selected_candidates,
@@ -118,10 +120,10 @@ def compute_worst_rms(sums: Words, group_size: int) -> tuple[float, float]:
     return sum_rms, total_rms
 
 
-def passes_every_selection(sums: Words, masking: MaskingParameters) -> bool:
-    """`sums` has the unmasked, blinded sums, with one row per candidate."""
+def passes_every_selection(sums: Words, masking: MaskingParameters, sum_factor: float) -> bool:
+    """`sums` has the unmasked, blinded sums, with one row per candidate. `sum_factor` is the header's."""
     worst_rms = compute_worst_rms(sums, SUM_GROUP_SIZE if masking.guarantee else 1)
-    return bool(np.less_equal(worst_rms, compute_rms_limits(masking)).all())
+    return bool(np.less_equal(worst_rms, np.multiply(sum_factor, compute_rms_limits(masking))).all())
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,6 +131,7 @@ class MaskSample:
     """What the key holders can compute of a check before the upload is complete."""
 
     ring_bits: int
+    sum_factor: float
     sums: UnsignedWords
     check_digest: str
     tag_key: bytes | None
@@ -145,7 +148,7 @@ class MaskSample:
         return (
             self._has_valid_tags(query)
             and has_zero_check_words
-            and passes_every_selection(sums[None], masking)
+            and passes_every_selection(sums[None], masking, self.sum_factor)
         )
 
     def _has_valid_tags(self, query: RangeQuery) -> bool:
@@ -178,6 +181,13 @@ def _finish_sums(
     return sums & np.uint32(2**ring_bits - 1)
 
 
+def _sample_buckets(header: MaskedHeader, seed: bytes, words: UnsignedWords) -> UnsignedWords:
+    """Return the range check's sums for the `words` of BucketSums.finish_sums."""
+    draws, sums = _generate_draws(header, seed, 0, DRAW_COUNT), np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
+    add_samples(sums, draws, words[FIRST_VALUE_WORD:])
+    return _finish_sums(sums, words[:FIRST_VALUE_WORD], draws, header.ring_bits)
+
+
 class RangeSampler:
     """The aggregator's half. It reads a validated payload as it arrives.
 
@@ -192,7 +202,8 @@ class RangeSampler:
         self._prefix = b""
         self._offset = 0
         self._draws: UnsignedWords | None = None
-        """Only while the words arrive."""
+        self._buckets: BucketSums | None = None
+        """One of these two exists while the words arrive."""
         self._sums = np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
         self._tag_table = b""
         self._leading_words = np.zeros(FIRST_VALUE_WORD, np.uint32)
@@ -211,9 +222,18 @@ class RangeSampler:
             self._words_size_bytes = self._header.tag_table_offset - PREFIX_SIZE_BYTES
         offset, bits = self._offset, self._header.ring_bits
         self._offset += array.size
-        if offset == 0 < array.size:
+        if offset == 0 < array.size and self._header.has_buckets:
+            self._buckets = BucketSums(self._header)
+        elif offset == 0 < array.size:
             self._draws = _generate_draws(self._header, self.hint.seed, 0, DRAW_COUNT)
-        if self._draws is not None:
+        if self._buckets is not None:
+            self._buckets.add_packed_words(array[: self._words_size_bytes - offset])
+            if self._offset < self._words_size_bytes:
+                return
+            words, self._buckets = self._buckets.finish_sums(), None
+            self._leading_words = words[:FIRST_VALUE_WORD].copy()
+            self._sums = _sample_buckets(self._header, self.hint.seed, words)
+        elif self._draws is not None:
             samples = self._draws[:SAMPLE_COUNT]
             add_piece_samples(self._sums, samples, array, offset, FIRST_VALUE_WORD, self._word_count, bits)
             if 8 * offset < FIRST_VALUE_WORD * bits:
@@ -225,7 +245,7 @@ class RangeSampler:
 
     def create_query(self, update_digest: str) -> RangeQuery:
         """The whole payload must have been fed."""
-        assert self.hint is not None and self._draws is None
+        assert self.hint is not None and self._draws is None and self._buckets is None
         seed, sums = self.hint.seed, self._sums
         words, ring_bits = self._leading_words[BLINDING_WORD_COUNT:], self._header.ring_bits
         check_digest = compute_query_digest(words, ring_bits, list_set_digests(words, ring_bits))
@@ -233,18 +253,26 @@ class RangeSampler:
         return RangeQuery(update_digest, self._prefix, seed, sums.astype("<u4").tobytes(), check_digest, tags)
 
 
-def sample_mask(header: MaskedHeader, seed: bytes, content: EnvelopeContent, set_index: int) -> MaskSample:
-    """The key holders' half. `set_index` is that of the credential in `content`."""
-    mask_seed = bytes.fromhex(content.mask_seed)
+def _sum_mask(header: MaskedHeader, seed: bytes, mask_seed: bytes) -> tuple[UnsignedWords, UnsignedWords]:
+    """Return the range check's sums of the mask, and its words before FIRST_VALUE_WORD."""
+    if header.has_buckets:
+        words = sum_mask_buckets(header, mask_seed)
+        return _sample_buckets(header, seed, words), words[:FIRST_VALUE_WORD]
     draws, indices = draw_samples(header, seed, 0, DRAW_COUNT)
     indices = np.concatenate((indices[:SAMPLE_COUNT], _LEADING_INDICES))
     words = sample_words(mask_seed, indices, get_word_dtype(header.ring_bits)).astype(np.uint32)
     sums = np.zeros(2 * BLINDING_WORD_COUNT, np.uint32)
     add_samples(sums, draws[:SAMPLE_COUNT], words)
+    return _finish_sums(sums, words[SAMPLE_COUNT:], draws, header.ring_bits), words[SAMPLE_COUNT:]
+
+
+def sample_mask(header: MaskedHeader, seed: bytes, content: EnvelopeContent, set_index: int) -> MaskSample:
+    """The key holders' half. `set_index` is that of the credential in `content`."""
+    mask_seed = bytes.fromhex(content.mask_seed)
+    sums, leading_words = _sum_mask(header, seed, mask_seed)
     tag_key = derive_tag_key(mask_seed) if header.commitment else None
-    summed_words = words[SAMPLE_COUNT + BLINDING_WORD_COUNT :]
+    summed_words = leading_words[BLINDING_WORD_COUNT:]
     set_digests = list_set_digests(summed_words, header.ring_bits)
     set_digests[set_index] = content.set_digest
     check_digest = compute_query_digest(summed_words, header.ring_bits, set_digests)
-    sums = _finish_sums(sums, words[SAMPLE_COUNT:], draws, header.ring_bits)
-    return MaskSample(header.ring_bits, sums, check_digest, tag_key)
+    return MaskSample(header.ring_bits, header.sum_factor, sums, check_digest, tag_key)

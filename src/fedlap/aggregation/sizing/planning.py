@@ -5,13 +5,18 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from fedlap.aggregation.masking.masked_format import (
+    FIRST_VALUE_SUM,
+    compute_bucket_factor,
+    count_summed_words,
+)
 from fedlap.aggregation.masking.range_check import compute_min_half_ring
 from fedlap.aggregation.privacy.budget import plan_guarantee
 from fedlap.aggregation.privacy.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.privacy.policy import MAX_DEVIATION
 from fedlap.aggregation.sizing import tuning
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import FORMAT_VERSION, FULL_CHECK_FORMAT_VERSION, JobDescriptor
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
 from fedlap.protocol.periods import parse_period
 from fedlap.protocol.privacy import (
@@ -95,8 +100,21 @@ def add_masking(
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
             masking = replace(masking, operator_holds_keys=operator_holds_keys)
-            return _plan_evaluation(replace(job, masking=masking, min_updates=min_updates))
+            version = FULL_CHECK_FORMAT_VERSION if _compute_sum_factor(job, masking) > 1 else FORMAT_VERSION
+            job = replace(job, format_version=version, masking=masking, min_updates=min_updates)
+            return _plan_evaluation(job)
     raise InvalidInputError("the noise does not fit 32 bits: raise privacy_epsilon, or lower upload_bits")
+
+
+def _compute_sum_factor(job: JobDescriptor, masking: MaskingParameters) -> float:
+    """Return the largest MaskedHeader.sum_factor of the job's updates. With 1, the range check samples.
+
+    Without noise the clamp on the sums bounds an unsampled value, and an evaluation uses no values.
+    """
+    if masking.guarantee is None or job.spec.kind == "evaluation" or job.spec.range_check == "sampled":
+        return 1.0
+    parameter_count = max(block.parameter_count for block in job.layout.blocks)
+    return compute_bucket_factor(count_summed_words(parameter_count, masking.max_stripes) - FIRST_VALUE_SUM)
 
 
 def _plan_evaluation(job: JobDescriptor) -> JobDescriptor:
@@ -154,7 +172,8 @@ def _plan_ring(
         compute_max_deviation(replace(unit, max_level=2 * _VALUE_LIMIT, clip_level=2.0), parameter_count) / 2
     )
     largest_sum = unit.max_stripe_updates * _VALUE_LIMIT + MAX_NOISE_DEVIATIONS * deviation
-    level = (2 ** (ring_bits - 1) - 1) / max(largest_sum, compute_min_half_ring(unit))
+    min_half_ring = compute_min_half_ring(unit) * _compute_sum_factor(job, unit)
+    level = (2 ** (ring_bits - 1) - 1) / max(largest_sum, min_half_ring)
     level = min(level, _MAX_CLIP_LEVEL, (MAX_DEVIATION - 1) / max(deviation, 1))
     if mean_norm * level < _MIN_CLIP_LEVELS[ring_bits]:
         return None
