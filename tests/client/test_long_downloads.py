@@ -158,12 +158,7 @@ async def test_running_download_continues_in_the_space_of_a_suspended_one(tmp_pa
         assert store.get_blob_digests() == {ASSET.digest}
 
 
-RESTART_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a job is stored only at its first install"
-)
-
-
-@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=RESTART_XFAIL)])
+@pytest.mark.parametrize("has_restart", [False, True])
 def test_job_without_an_install_lists_its_missing_asset(has_restart):
     driver, chain = Driver(other_chain := create_chain(0, job_id="second")), create_asset_chain()
     driver.manual_types += (ops.FetchBlob,)

@@ -195,6 +195,8 @@ class ClientRecord(Message, frozen=True):
     next_check_in: NextCheckIn | None = None
     """An uninvited client sends no request before it."""
     inactive_jobs: tuple[InactiveJob, ...] = ()
+    uninstalled_job: InactiveJob | None = None
+    """The current job before its first install, which stores it. A restart makes it an inactive job."""
     unanswered_rounds: frozenset[Count] = frozenset()
     """Of the same job as stale_blocks: the rounds whose update an aggregator may have refused as stale."""
     uncached_digests: tuple[Digest, ...] = ()

@@ -22,7 +22,12 @@ from fedlap.client.state.idle_schedule import IdleSchedule
 from fedlap.client.state.inactive_jobs import InactiveJobs
 from fedlap.client.state.job import JobState
 from fedlap.client.state.privacy import PrivacyAccount, has_expired, has_unknown_identity_key
-from fedlap.client.state.reports import create_check_in, describe_inactive_job, has_urgent_report
+from fedlap.client.state.reports import (
+    create_check_in,
+    describe_inactive_job,
+    describe_uninstalled_job,
+    has_urgent_report,
+)
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
 from fedlap.protocol.encoding import compute_digest
@@ -262,6 +267,7 @@ class ClientMachine:
                         digest = stored_job.chain.descriptor_digest
                         self._record = replace(self._record, descriptor_digest=digest)
                     self._open_job(stored_job, snapshot)
+                self._restore_uninstalled_job()
             case "opening", ops.OpenChain(descriptor_digest=digest):
                 if (stored_job := ended.get_result()) is not None:
                     job, reply = self._open_job(stored_job, snapshot), self._check_ins.reply
@@ -290,6 +296,12 @@ class ClientMachine:
             case "leaving", _:
                 remaining_seconds = self._idle_schedule.get_remaining_seconds(snapshot.unix_time)
                 self._start_sleep(max(self._sleep_seconds, remaining_seconds))
+
+    def _restore_uninstalled_job(self) -> None:
+        """Keep the base files of the job that the client was downloading before its restart."""
+        entry, open_job_id = self._record.uninstalled_job, self.job and self.job.chain.descriptor.job_id
+        if entry is not None and entry.job_id != open_job_id and entry.job_id not in self._inactive_jobs:
+            self._inactive_jobs.add_job(entry)
 
     def _handle_reply(self, reply: CheckInReply, snapshot: ops.Snapshot) -> None:
         delivery_deadline = snapshot.now + _DELIVERY_STALL_TIMEOUTS * self._servers.stall_timeout_seconds
@@ -491,6 +503,7 @@ class ClientMachine:
             refused_credential_digest=self._refused_credential_digest,
             next_check_in=self._idle_schedule.next_check_in,
             inactive_jobs=self._inactive_jobs.jobs,
+            uninstalled_job=describe_uninstalled_job(job),
             uncached_digests=self._servers.uncached_digests,
         )
         if job is not None:

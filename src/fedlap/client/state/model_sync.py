@@ -153,10 +153,12 @@ class ModelSync:
         if version > 1:
             digests -= set(chain.manifests[version - 1].blocks).difference(*list_bases(chain))
             digests.update(chain.manifests[version].blocks)
-        # The store keeps unfinished downloads of these.
-        base_digests = {asset.digest for asset in chain.descriptor.layout.client_assets}
-        base_digests.update(*(manifest.blocks for manifest in chain.manifests[:1]))
-        return frozenset(digests & stored | base_digests - stored)
+        return frozenset(digests & stored | self.list_base_blobs() - stored)
+
+    def list_base_blobs(self) -> frozenset[str]:
+        """Return the assets and the blocks of version 0. The store keeps unfinished downloads of these."""
+        digests = frozenset(asset.digest for asset in self._chain.descriptor.layout.client_assets)
+        return digests.union(*(manifest.blocks for manifest in self._chain.manifests[:1]))
 
     def start_resync(self, reason: ResyncReason, blocks: Collection[int] = ()) -> None:
         """Download `blocks` in full. For any reason but "stale", verify the store first."""

@@ -59,6 +59,12 @@ def describe_inactive_job(job: JobState, snapshot: ops.Snapshot) -> InactiveJob:
     )
 
 
+def describe_uninstalled_job(job: JobState | None) -> InactiveJob | None:
+    if job is None or job.sync.installed_version >= 0 or job.privacy.violation:
+        return None
+    return InactiveJob(job.chain.descriptor.job_id, job.chain.descriptor_digest, job.sync.list_base_blobs())
+
+
 def has_urgent_report(job: JobState, request: CheckIn, reply: CheckInReply, snapshot: ops.Snapshot) -> bool:
     """Return whether the leader may be waiting for something that the held `request` lacks."""
     example_count, pacer = job.compute.example_count, job.pacer
