@@ -11,4 +11,5 @@ and the leader adds the asset. A comparison ignores the table, so the origin rem
 
 **Cost.** `--from` downloads the origin's descriptor. For an origin without a table it also downloads the tokenizer and loads Transformers. No stored format changes.
 
-**Still open.** An evaluation takes its candidate's assets, so small clients cannot evaluate a candidate from before 0.5.0: `test_evaluation_of_a_candidate_without_a_table_has_one`. No fix was tried.
+**The same mistake in evaluations.** An evaluation copied its candidate's assets. `job validate`, `job submit` and `eval --federated` now compile a missing table for the candidate in the same way, at the same cost.
+The tests are `test_evaluation_of_a_candidate_without_a_table_has_one` and `test_federated_evaluation_of_a_candidate_without_a_table_has_one`. No small client ran such an evaluation.

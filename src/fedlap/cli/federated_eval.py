@@ -6,7 +6,7 @@ from pathlib import Path
 import typer
 
 from fedlap.cli.display import escape_text, list_expiry_lines, open_progress_display
-from fedlap.cli.options import print_result, run_operator_call
+from fedlap.cli.options import compile_origin_template, print_result, run_operator_call
 from fedlap.operations.job_control.evaluations import (
     DEFAULT_TIMEOUT_SECONDS,
     GroupEvaluation,
@@ -54,6 +54,7 @@ def run_federated_evaluation(
                 display.show_stage,
                 report_submission=_print_submission,
                 timeout_seconds=timeout_seconds or DEFAULT_TIMEOUT_SECONDS,
+                compile_template=compile_origin_template,
                 **settings,
             ),
         )

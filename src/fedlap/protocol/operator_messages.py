@@ -92,7 +92,7 @@ class JobSubmission(Message, frozen=True):
     batch_id: Identifier | None = None
     """A submitter's evaluations with the same value count as one in `retained_job_count`."""
     compiled_template: str | None = None
-    """With `origin`: the content of fedlap_template.json, which is added unless the origin has that asset."""
+    """The content of fedlap_template.json, which is added unless the origin or the candidate has it."""
 
 
 class ReceivedSubmission(JobSubmission, frozen=True, kw_only=True):

@@ -84,8 +84,8 @@ class Submission:
             raise InvalidInputError("a submission needs exactly one of model and origin")
         elif message.batch_id is not None:
             raise InvalidInputError("only an evaluation can have a batch_id")
-        if message.compiled_template is not None and message.origin is None:
-            raise InvalidInputError("only a submission with an origin can have a compiled_template")
+        if message.compiled_template is not None and message.model is not None:
+            raise InvalidInputError("only a continuation or an evaluation can have a compiled_template")
         self._message = message
         self._leader = leader
         self._store = leader.store

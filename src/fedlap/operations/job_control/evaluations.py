@@ -17,6 +17,7 @@ from fedlap.operations.job_control.jobs import (
     ignore_progress,
     resolve_version,
 )
+from fedlap.operations.job_control.origin_template import CompileTemplate, compile_missing_template
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobSpec, WrittenJobSpec
@@ -52,11 +53,13 @@ async def evaluate_on_clients(
     *,
     report_submission: Callable[[JobStatus], None] = lambda status: None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    compile_template: CompileTemplate | None = None,
     **settings: object,
 ) -> list[GroupEvaluation]:
     """Run one evaluation job, or one per value of the attribute `by`, and wait for the results.
 
     `settings` are keys of a job file, and `periods` and `max_length` default to the candidate's.
+    `compile_template` is as in submit_job_file.
     A job that has not ended after `timeout_seconds` is cancelled, and its group has no result.
     An error or a cancellation cancels the jobs that have not ended, or else logs a warning that names them.
     """
@@ -79,6 +82,7 @@ async def evaluate_on_clients(
     except msgspec.ValidationError as error:
         raise InvalidInputError(explain_error(error, WrittenJobSpec)) from error
     specs, skipped_groups = await _plan_groups(client, spec, by, policy.min_sum_size)
+    table = await compile_missing_template(client, status.job_id, compile_template)
     batch_id, job_ids = secrets.token_hex(8), {value: f"job-{secrets.token_hex(4)}" for value in specs}
     submissions, unended_ids = list[asyncio.Task[None]](), list[str]()
 
@@ -88,7 +92,7 @@ async def evaluate_on_clients(
 
     try:
         for value, job_id in job_ids.items():
-            submission = JobSubmission(job_id, specs[value], batch_id=batch_id)
+            submission = JobSubmission(job_id, specs[value], batch_id=batch_id, compiled_template=table)
             submissions.append(asyncio.create_task(submit_job(submission)))
             await asyncio.shield(submissions[-1])
         groups = await _wait_for_groups(client, job_ids, unended_ids, report_progress, timeout_seconds)

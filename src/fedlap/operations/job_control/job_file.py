@@ -16,7 +16,7 @@ from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
 from fedlap.protocol.operator_messages import ImportedModel
 from fedlap.protocol.periods import parse_period
 from fedlap.protocol.privacy import DEFAULT_EPSILON, DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
-from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file
+from fedlap.storage.toml_files import convert_document, read_toml_file
 
 UNSUBMITTED_JOB_ID = "unsubmitted"
 
@@ -51,7 +51,7 @@ def require_model(path: Path, model: str | None) -> str:
 
 
 def has_custom_trainer(path: Path) -> bool:
-    return load_toml_file(path, _JobFile).trainer == "custom"
+    return read_toml_file(path).get("trainer") == "custom"
 
 
 def import_job_model(path: Path, write_blob: WriteBlob, inspect_model: InspectModel | None) -> ImportedModel:

@@ -18,6 +18,7 @@ from fedlap.model.provenance import describe_unfinished_version
 from fedlap.model.tensor_file import Chunk
 from fedlap.operations.job_control.job_file import (
     UNSUBMITTED_JOB_ID,
+    has_custom_trainer,
     import_job_model,
     load_job_file,
     parse_version_reference,
@@ -111,18 +112,37 @@ async def validate_continuation(
 ) -> JobDescriptor:
     """Return the job in `path` as it would run if it were submitted with `origin`."""
     reference = VersionReference(*parse_version_reference(origin))
-    table = await compile_missing_template(client, path, reference.job_id, compile_template)
-    return await _check_job_file(client, path, reference, table)
+    return await _check_job_file(client, path, reference, compile_template)
 
 
-async def validate_evaluation(client: OperatorClient, path: Path) -> JobDescriptor:
+async def validate_evaluation(
+    client: OperatorClient, path: Path, *, compile_template: CompileTemplate | None = None
+) -> JobDescriptor:
     """Return the evaluation job in `path` as it would run."""
-    return await _check_job_file(client, path, None)
+    return await _check_job_file(client, path, None, compile_template)
+
+
+async def _compile_source_template(
+    client: OperatorClient,
+    path: Path,
+    origin: VersionReference | None,
+    compile_template: CompileTemplate | None,
+) -> str | None:
+    """Return JobSubmission.compiled_template for the job file `path`, from its origin or its candidate."""
+    candidate = load_job_file(path)[0].candidate
+    source_id = origin.job_id if origin else candidate and parse_version_reference(candidate)[0]
+    if not source_id or has_custom_trainer(path):
+        return None
+    return await compile_missing_template(client, source_id, compile_template)
 
 
 async def _check_job_file(
-    client: OperatorClient, path: Path, origin: VersionReference | None, table: str | None = None
+    client: OperatorClient,
+    path: Path,
+    origin: VersionReference | None,
+    compile_template: CompileTemplate | None,
 ) -> JobDescriptor:
+    table = await _compile_source_template(client, path, origin, compile_template)
     submission = JobSubmission(
         f"job-{secrets.token_hex(8)}", load_job_file(path)[0], origin=origin, compiled_template=table
     )
@@ -145,7 +165,7 @@ async def submit_job_file(
     """Submit the job in `path`. It starts from the version `origin` if given, else from the file's model.
 
     For the shipped trainer, pass fedlap.training.inspection.inspect_model as `inspect_model`, and with an
-    `origin` fedlap.training.continued_template.compile_origin_template as `compile_template`.
+    `origin` or a candidate fedlap.training.continued_template.compile_origin_template as `compile_template`.
     A repetition with the same `idempotency_key` returns the status of the first job, and creates none.
     The job stays queued until `after_job_id` and the job of `origin` have ended.
     An `origin` without @VERSION means the job's last version, and is refused until that job has ended.
@@ -153,16 +173,14 @@ async def submit_job_file(
     validate_idempotency_key(idempotency_key)
     spec, model = load_job_file(path)
     job_id = f"job-{secrets.token_hex(4)}"
-    if origin is not None:
-        reference = VersionReference(*parse_version_reference(origin))
-        table = await compile_missing_template(client, path, reference.job_id, compile_template)
+    if origin is not None or spec.kind == "evaluation":
+        reference = None if origin is None else VersionReference(*parse_version_reference(origin))
+        table = await _compile_source_template(client, path, reference, compile_template)
         return await client.submit_job(
             JobSubmission(
                 job_id, spec, None, reference, idempotency_key, after_job_id, compiled_template=table
             )
         )
-    if spec.kind == "evaluation":
-        return await client.submit_job(JobSubmission(job_id, spec, None, None, idempotency_key, after_job_id))
     require_model(path, model)
     await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
     with open_scratch_directory() as directory:

@@ -1,4 +1,4 @@
-"""Compiles the chat template for a continuation, if its origin has no table. Small clients need one."""
+"""Compiles the chat template for a continuation or an evaluation whose source has no table."""
 
 import asyncio
 import logging
@@ -6,7 +6,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fedlap.model.assets import CONFIG_FILE_NAME
-from fedlap.operations.job_control.job_file import has_custom_trainer
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import FedlapError, NotFoundError
 from fedlap.protocol.layout import FROZEN_FILE_NAME, TABLE_FILE_NAME
@@ -21,13 +20,13 @@ logger = logging.getLogger(__name__)
 
 
 async def compile_missing_template(
-    client: OperatorClient, job_path: Path, origin_id: str, compile_template: CompileTemplate | None
+    client: OperatorClient, source_id: str, compile_template: CompileTemplate | None
 ) -> str | None:
-    """Return JobSubmission.compiled_template for the job file `job_path`."""
-    if compile_template is None or has_custom_trainer(job_path):
+    """Return JobSubmission.compiled_template for an origin or a candidate. Small clients need a table."""
+    if compile_template is None:
         return None
     try:
-        status = await client.get_job(origin_id)
+        status = await client.get_job(source_id)
     except NotFoundError:
         return None  # The leader decides: an idempotent repetition needs no origin.
     with open_scratch_directory() as scratch_directory:
@@ -47,9 +46,9 @@ async def compile_missing_template(
             return (await asyncio.to_thread(compile_template, asset_directory)).decode()
         except FedlapError as error:
             logger.warning(
-                "only clients with the extra [train] can continue job %s, "
+                "only clients with the extra [train] can continue or evaluate job %s, "
                 "because its chat template cannot be compiled: %s",
-                origin_id,
+                source_id,
                 error,
             )
             return None
