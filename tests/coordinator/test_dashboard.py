@@ -10,6 +10,7 @@ from importlib import metadata
 from pathlib import Path
 
 import pytest
+from playwright.async_api import Error as BrowserError
 from playwright.async_api import async_playwright, expect
 
 from fedlap.client.trainer import ModelLoadError
@@ -236,6 +237,42 @@ async def test_the_page_follows_a_failover_and_never_shows_old_data_as_live(tmp_
             for node_id in (leader_id, follower_id):
                 os.killpg(cluster.processes[node_id].pid, signal.SIGCONT)
             await expect(notice).to_be_hidden()
+
+
+async def open_untrusted_page(page, url):
+    """Confirm Chromium's certificate warning, as a user does."""
+    with pytest.raises(BrowserError, match="ERR_CERT_AUTHORITY_INVALID"):
+        await page.goto(url)
+    await page.click("#details-button")
+    await page.click("#proceed-link")
+    await page.wait_for_selector("#token", state="attached")
+
+
+async def test_a_browser_that_does_not_trust_the_authority_follows_a_failover_after_the_named_step(tmp_path):
+    async with run_cluster(tmp_path, 3, 1) as cluster, async_playwright() as playwright:
+        profile = cluster.create_profile("viewer", "alice")
+        urls = {f"coordinator-{number}": url for number, url in enumerate(profile.coordinator_urls, 1)}
+        first_leader_id = await cluster.find_leader_id()
+        browser = await playwright.chromium.launch(**CHROMIUM_OPTIONS)
+        context = await browser.new_context()
+        page = await context.new_page()
+        expect.set_options(timeout=60_000)
+        banner = page.locator("#cluster")
+        await open_untrusted_page(page, urls[first_leader_id] + "/dashboard")
+        await sign_in(page, profile.token)
+        await expect(banner).to_contain_text("No problems")
+
+        cluster.kill_node(first_leader_id)
+        leader_id = await cluster.find_leader_id()
+        await expect(banner).to_contain_text("No coordinator answers this browser")
+        await expect(banner).to_contain_text("only after you have opened it once")
+        await expect(page.locator(".badge.good")).to_have_count(0)
+
+        link_url = await banner.get_by_role("link", name=leader_id).get_attribute("href")
+        await open_untrusted_page(await context.new_page(), link_url)
+        await expect(page.locator("#nodes tr", has_text=first_leader_id)).to_contain_text("unreachable")
+        await expect(banner).not_to_contain_text("No coordinator answers")
+        await browser.close()
 
 
 class ReportingTrainer(TinyTrainer):
