@@ -9,5 +9,7 @@
 
 **Test.** `test_escaping_a_long_text_is_not_one_call_that_holds_the_interpreter_lock`. **Script.** It passes unchanged: 0 of 36 intervals, from 1.89 to 2.15 s.
 
+**Cost.** None was measured: the scan is faster than the expression, and gives the same text.
+
 **Not changed.** Tokenising such a chat still takes long, without the lock, and cannot be cancelled. The client sent zeros, on time, in 11 of the script's 40 rounds of 2 s.
 A deadline between replies would discard the work, so such a chat would never be trained.
