@@ -32,12 +32,12 @@ The third row measured best with noise, because what it clamps is mostly noise. 
 **The goal of 95% in the base's types is missed without noise,** so those exports are refused. A real job of 12 rounds without noise, on 16% of the values of a Q4_K_M file (largely Q5_0), kept 101% at an estimate of 96%.
 Training on the base's own grid would remove the cause.
 
-## The estimate
+## The check
 
-The command has no chats. It takes the projection of the stored change on the job's, and subtracts the smaller of:
+No figure without chats [is the kept share](bugs/r6-new-export-overstates-gain.md), so `--data` measures it, against an F32 file of the same version.
 
-- the loss that `noise_sensitivity` predicts for the error, over the job's measured gain, if that is significant. It predicted 0.015, 0.068 and 0.081 nats, where 0.009, 0.052 and 0.062 were lost;
-- 0.3 times the error's squared norm over the change's. The measured factors were 0.29, 0.04 and 0.01. This one constant is fitted to one model.
+Without chats, the projection of the stored change on the job's, minus 0.3 times the error's squared norm over the change's, must reach 0.95. The measured factors were 0.29, 0.04 and 0.01.
+This one constant is fitted to one model. It only decides a refusal, and is never stated as a share of the gain.
 
 ## Speed
 

@@ -1,10 +1,16 @@
-# New: an accepted GGUF export can keep less of the gain than it states (open)
+# New: an accepted GGUF export kept less of the gain than it stated
 
-**Found by** a model tester. A Q4_0 export of a job without noise stated 99% and kept 83 to 88% (`export_still_overstates_kept_gain`). With `--type Q8_0` it stated and kept 100%. Only tiny random models were measured.
+**Found by** a model tester. A Q4_0 export of a job without noise stated 99% and kept 83 to 88% (`export_still_overstates_kept_gain`). A continuation's files kept 82 to 117% at estimates of 98 to 99%.
 
-**Cause.** With a significant gain, the estimate takes the smaller of two costs of the rounding error. One uses `noise_sensitivity`, which describes the base model under random noise, and not the tuned model on the job's chats.
-In the test that cost is under 1% of the gain, the other is 24%, and the file loses 19%.
+**Cause.** The command had no chats, and stated a share of the gain from the weights alone. It took the smaller of two costs of the rounding error. One used `noise_sensitivity`, which describes the base model under random noise,
+and not the tuned model on the job's chats: in the test it was under 1% of the gain, and the file lost 19%. Neither cost has the error's product with the gradient, which has either sign, and outweighs a small gain.
 
-**No fix was tried.** Using the larger cost alone would refuse more exports, so it first needs a calibration on real models.
+**Fix.** `job export --data CHATS` computes the losses of the base, the unrounded version and the file, as `eval --data` does. It states that share, and decides by it alone.
+A continuation also compares the file with version 0's export, and states the lower share. Without chats the command states no share. It refuses by the larger cost only, and names the measured error, `--data` and a `--type`.
 
-**Test.** `tests/training/test_export_estimate.py`, which is expected to fail. The script was not run again.
+**Rejected.** Requiring `--data`: an operator may have no chats like the fleet's. So an export without it can still keep less than 95%, and its output says that rounding can lose gain.
+
+**Tests.** `tests/training/test_export_estimate.py` compares the stated and the refused shares with `fedlap eval`. `test_kept_share_of_an_export_holds_for_the_lower_bound_of_the_gain` tested the deleted cost, and is gone.
+`test_continuation_is_not_charged_the_rounding_error_of_the_previous_export` compares the two measured terms instead of the estimate.
+
+**Cost.** `kept_share` is null without `--data`, and more exports without noise need it or a larger type. A measurement needs PyTorch, a temporary F32 file, and three evaluations, or five for a continuation.

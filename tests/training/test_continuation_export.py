@@ -70,5 +70,6 @@ def test_continuation_is_not_charged_the_rounding_error_of_the_previous_export(t
     job.start_continuation()
     second_error = train_blocks().measure_continuation_error(None)
 
-    assert first_error.estimate_kept_share(None) < 0.99
-    assert second_error.estimate_kept_share(None) >= first_error.estimate_kept_share(None)
+    assert first_error.relative_error > 0.2
+    assert second_error.relative_error <= first_error.relative_error
+    assert second_error.held_share >= first_error.held_share - 0.01

@@ -8,9 +8,7 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.model.gguf.exporter import RoundingError
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.protocol.statistics import Gain
 from tests.support.checkpoints import create_checkpoint, create_messages
 from tests.support.imported_job import ImportedJob
 from tests.training.test_dataset import create_dataset
@@ -100,11 +98,3 @@ def test_eval_reads_only_the_periods_of_the_job(tmp_path):
     assert evaluate_held_out(model, all_path, "--period", "2026-01") == evaluate_held_out(
         tmp_path / "model", write_months("first", "2026-01"), "--period", "2026-01"
     )
-
-
-def test_kept_share_of_an_export_holds_for_the_lower_bound_of_the_gain():
-    error = RoundingError(0.01, change_squares=1, products=1, error_squares=1, unit_noise_squares=1)
-
-    gain = Gain(version=1, first_version=1, reference_version=0, value=0.5, error=0.4, clip=4)
-
-    assert error.estimate_kept_share(gain) == pytest.approx(0.9)

@@ -87,8 +87,11 @@ async def check_exports(cluster, job_id):
     with pytest.raises(InvalidInputError, match=r"too fine for the base's tensor types.*--type Q8_0"):
         await run_command("job", "export", f"{job_id}@1", "tuned.gguf", "--format", "gguf")
     assert not list(Path().glob("*tuned*"))
-    await run_command("job", "export", job_id, "tuned.gguf", "--type", "Q8_0")
-    await run_command("job", "export", job_id, "tuned.delta", "--type", "Q8_0", "--delta")
+    assert "%" not in await run_command("job", "export", job_id, "tuned.gguf", "--type", "Q8_0")
+    options = ("--type", "Q8_0", "--delta", "--data", "chats.jsonl")
+    assert "% of the job's gain on chats" in await run_command(
+        "job", "export", job_id, "tuned.delta", *options
+    )
     Path("ca.pem").write_text((viewer := cluster.create_profile("viewer", "viewer")).ca_certificate)
     await run_command("apply", "kept.gguf", "tuned.delta", "applied.gguf", "--authority", "ca.pem")
     data = Path("tuned.gguf").read_bytes()

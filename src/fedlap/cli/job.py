@@ -1,5 +1,6 @@
 """`fedlap job`: validate, submit, observe, control and export jobs."""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -197,7 +198,7 @@ def export_job(
     ],
     output_format: Annotated[
         Literal["safetensors", "gguf"] | None,
-        typer.Option("--format", help="Default: gguf with --delta, --type or an OUTPUT that ends in .gguf."),
+        typer.Option("--format", help="Default: gguf with --delta, --type, --data or an OUTPUT *.gguf."),
     ] = None,
     matrix_type: Annotated[
         Literal["Q8_0", "F16", "F32"] | None,
@@ -206,6 +207,10 @@ def export_job(
     delta: Annotated[
         bool, typer.Option("--delta", help="Write what `fedlap apply` needs beside the job's GGUF file.")
     ] = False,
+    data: Annotated[
+        Path | None,
+        typer.Option(exists=True, help="Chats on which to measure the gain that a GGUF file keeps."),
+    ] = None,
     history: Annotated[
         bool, typer.Option("--history", help="Include all patches, so that `verify` replays every version.")
     ] = False,
@@ -217,10 +222,19 @@ def export_job(
     from fedlap.operations.exports import gguf_export
     from fedlap.operations.job_control import jobs
 
-    needs_gguf = delta or matrix_type is not None
+    needs_gguf = delta or matrix_type is not None or data is not None
     is_gguf = output_format == "gguf" if output_format else needs_gguf or output.suffix.lower() == ".gguf"
     if history if is_gguf else needs_gguf:
-        raise typer.BadParameter("--history needs the format safetensors; --delta and --type need gguf")
+        raise typer.BadParameter(
+            "--history needs the format safetensors; --delta, --type and --data need gguf"
+        )
+    compute_loss = None
+    if data is not None:
+        require_extra("train", "transformers")
+        from fedlap.training.chats.files import read_chats
+        from fedlap.training.evaluation.models import compute_gguf_loss
+
+        compute_loss = partial(compute_gguf_loss, read_chats(data))
     export: jobs.ExportedVersion | gguf_export.ExportedFile
     with open_progress_display() as display:
         arguments, note = (reference, output, display.show_stage), ""
@@ -228,10 +242,12 @@ def export_job(
             export = file = run_operator_call(
                 profile,
                 lambda client: gguf_export.export_gguf(
-                    client, *arguments, matrix_type=matrix_type, as_delta=delta
+                    client, *arguments, matrix_type=matrix_type, as_delta=delta, compute_loss=compute_loss
                 ),
             )
-            note = f", with an estimated {file.kept_share:.0%} of the job's gain"
+            note = ". Rounding can lose part of the gain, which `--data CHATS` measures"
+            if file.kept_share is not None:
+                note = f", with {file.kept_share:.0%} of the job's gain on {data}"
         else:
             export = run_operator_call(
                 profile, lambda client: jobs.export_job(client, *arguments, include_history=history)

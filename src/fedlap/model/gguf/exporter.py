@@ -25,10 +25,7 @@ from fedlap.model.value_sources import iterate_values
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import RATE_FACTOR_EXPONENT, Asset, GgufTensor, GgufType, ModelBase, TensorLayout
 from fedlap.protocol.manifest import ManifestChain
-from fedlap.protocol.statistics import Gain
 
-# Noise as large as a job's whole change costs at most this share of its gain. See journal/gguf-export.md.
-_MAX_NOISE_COST_PER_GAIN = 0.3
 # The temporary arrays of this many values stay in the processor's cache.
 _CHUNK_VALUES = 2**18
 # Each thread holds about three times the size of a block.
@@ -39,22 +36,14 @@ _THREAD_COUNT = 4
 class RoundingError:
     """Compares the change that a file's matrices hold with the job's, weighted by Fisher information."""
 
-    noise_sensitivity: float | None
     change_squares: float = 0.0
     products: float = 0.0
     error_squares: float = 0.0
-    unit_noise_squares: float = 0.0
-    """Those of the noise for which ModelLayout.noise_sensitivity states the loss."""
 
     def add_values(
-        self,
-        tensor: TensorLayout,
-        count: int,
-        change: Floats,
-        stored_change: Floats,
-        old_error: Floats | None = None,
+        self, tensor: TensorLayout, change: Floats, stored_change: Floats, old_error: Floats | None = None
     ) -> None:
-        """Add `count` values of a matrix. The arrays may omit unchanged ones.
+        """Add values of a matrix. The arrays may omit unchanged ones.
 
         With `old_error`, the rounding error before the change, only the increase of its squares counts.
         """
@@ -64,17 +53,16 @@ class RoundingError:
         error = stored_change - change
         squares = np.square(error) if old_error is None else error * (error + 2 * old_error)
         self.error_squares += information * float(squares.sum())
-        self.unit_noise_squares += information * tensor.rate_factor**2 * count
 
-    def estimate_kept_share(self, gain: Gain | None) -> float:
-        """Return the share of the change that the file holds, minus its error's cost in the least `gain`."""
-        if not self.change_squares:
-            return 1.0
-        lost_share = _MAX_NOISE_COST_PER_GAIN * self.error_squares / self.change_squares
-        if gain is not None and gain.value > gain.error and self.noise_sensitivity:
-            added_loss = self.noise_sensitivity * self.error_squares / self.unit_noise_squares
-            lost_share = min(lost_share, added_loss / (gain.value - gain.error))
-        return max(min(self.products / self.change_squares, 1.0) - lost_share, 0.0)
+    @property
+    def held_share(self) -> float:
+        """The projection of the stored change on the job's, at most 1."""
+        return min(self.products / self.change_squares, 1.0) if self.change_squares else 1.0
+
+    @property
+    def relative_error(self) -> float:
+        """The norm of the error over that of the job's change."""
+        return math.sqrt(self.error_squares / self.change_squares) if self.change_squares else 0.0
 
 
 def get_base(chain: ManifestChain) -> tuple[ModelBase, Asset]:
@@ -113,7 +101,7 @@ class GgufExporter:
     def __init__(self, chain: ManifestChain, version: int, get_blob_path: Callable[[str], Path]) -> None:
         self._chain, self._version, self._get_blob_path = chain, version, get_blob_path
         self._base, file = get_base(chain)
-        self.base_path = get_blob_path(file.digest)
+        self.base_path, self.max_length = get_blob_path(file.digest), chain.descriptor.spec.max_length
         verify_chunks(read_file_chunks(self.base_path), file.digest, file.file_name)
         self._reader = GgufHeader(self.base_path).reader
         self.base_header_bytes = int(self._reader.data_offset)
@@ -124,7 +112,7 @@ class GgufExporter:
 
     def write_file(self, path: Path, matrix_type: GgufType | None) -> tuple[int, RoundingError]:
         """Return the size of the header, and the error. Trained matrices get at least `matrix_type`."""
-        layout, sources, types = self._chain.descriptor.layout, self._sources, self._choose_types(matrix_type)
+        sources, types = self._sources, self._choose_types(matrix_type)
         header, offsets, size_bytes = self._create_header(types)
         with path.open("wb") as file:
             file.write(header)
@@ -134,7 +122,7 @@ class GgufExporter:
                 file.writelines(read_file_chunks(self.base_path, offset, sources[offset].size))
 
         def write_block(block: int) -> RoundingError:
-            error = RoundingError(layout.noise_sensitivity)
+            error = RoundingError()
             with path.open("r+b") as file:
                 for item, bits in self._iterate_trained_tensors(block, self._version):
                     tensor = self._tensors[item.name]
@@ -167,7 +155,7 @@ class GgufExporter:
             layout, bits = loaded[offset]
             # Unlike the mapping of the base, this copy leaves the resident set again.
             source = np.fromfile(self.base_path, np.uint8, source.size, offset=offset)
-            tensor, error = self._tensors[layout.name], RoundingError(None)
+            tensor, error = self._tensors[layout.name], RoundingError()
             yield from map(bytes, _change_tensor(layout, tensor, source, bits, types[offset], error))
 
         def iterate_file() -> Iterator[bytes]:
@@ -187,16 +175,23 @@ class GgufExporter:
         trained = [self._tensors[item.name] for block in blocks for item in block.tensors]
         return {tensor.offset: _choose_type(tensor, matrix_type) for tensor in trained}
 
+    def _has_trained_origin(self) -> bool:
+        return self._version > 0 and tuple(self._chain.manifests[0].blocks) != tuple(self._base.blocks)
+
+    def create_origin_exporter(self) -> "GgufExporter | None":
+        """Return the exporter of version 0, or None if that is the base or this version."""
+        return GgufExporter(self._chain, 0, self._get_blob_path) if self._has_trained_origin() else None
+
     def measure_continuation_error(self, matrix_type: GgufType | None) -> RoundingError | None:
-        """Return the error of the change from the export of version 0, or None if that is the base.
+        """Return the error of the change from the export of create_origin_exporter, or None without one.
 
         The error of write_file is that of the change from the base, which earlier jobs can dominate.
         """
-        if tuple(self._chain.manifests[0].blocks) == tuple(self._base.blocks):
+        if not self._has_trained_origin():
             return None
 
         def measure_block(block: int) -> RoundingError:
-            error = RoundingError(self._chain.descriptor.layout.noise_sensitivity)
+            error = RoundingError()
             versions = (self._iterate_trained_tensors(block, version) for version in (0, self._version))
             for (item, old_bits), (_, new_bits) in zip(*versions, strict=True):
                 if len((tensor := self._tensors[item.name]).shape) > 1:
@@ -205,7 +200,7 @@ class GgufExporter:
                         _compute_values(item, tensor, source, bits, output_type)
                         for bits in (old_bits, new_bits)
                     )
-                    error.add_values(item, new_bits.size, new[0] - old[0], new[1] - old[1], old[1] - old[0])
+                    error.add_values(item, new[0] - old[0], new[1] - old[1], old[1] - old[0])
             return error
 
         total = self._sum_block_errors(measure_block)
@@ -214,8 +209,8 @@ class GgufExporter:
     def _sum_block_errors(self, measure_block: Callable[[int], RoundingError]) -> RoundingError:
         layout = self._chain.descriptor.layout
         with ThreadPoolExecutor(_THREAD_COUNT) as pool:
-            errors = [astuple(item)[1:] for item in pool.map(measure_block, range(len(layout.blocks)))]
-        return RoundingError(layout.noise_sensitivity, *np.sum(errors, axis=0).tolist())
+            errors = [astuple(item) for item in pool.map(measure_block, range(len(layout.blocks)))]
+        return RoundingError(*np.sum(errors, axis=0).tolist())
 
     def _iterate_trained_tensors(self, block: int, version: int) -> Iterator[tuple[TensorLayout, Bits]]:
         layout = self._chain.descriptor.layout.blocks[block]
@@ -289,7 +284,7 @@ def _change_tensor(
         chunk_bits = bits[start : start + chunk_values]
         data, *changes = _change_groups(chunk, tensor.type, chunk_bits, output_type)
         if len(tensor.shape) > 1:
-            error.add_values(layout, chunk_bits.size, *changes)
+            error.add_values(layout, *changes)
         yield data.data
 
 
@@ -297,7 +292,7 @@ def _compute_values(
     layout: TensorLayout, tensor: GgufTensor, source: Bytes, bits: Bits, output_type: GgufType
 ) -> tuple[Floats, Floats]:
     """Return the values of `bits` and those that an export stores for them, both in the file's order."""
-    data = b"".join(_change_tensor(layout, tensor, source, bits, output_type, RoundingError(None)))
+    data = b"".join(_change_tensor(layout, tensor, source, bits, output_type, RoundingError()))
     bits = interleave_rows(bits.reshape(tensor.shape[0], -1), tensor.head_size).reshape(-1)
     stored_values = dequantise_to_floats(np.frombuffer(data, np.uint8).copy(), output_type)
     return convert_to_float32(bits, "bfloat16"), stored_values

@@ -13,6 +13,7 @@ from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.model import provenance
 from fedlap.model.gguf.delta import DeltaHeader, apply_delta_body, write_delta_content
 from fedlap.model.gguf.exporter import GgufExporter, get_base, list_estimate_blobs
+from fedlap.operations.exports.kept_gain import ComputeLoss, write_checked_model
 from fedlap.operations.exports.verification import Verification, verify_export
 from fedlap.operations.job_control.jobs import (
     ReportProgress,
@@ -26,13 +27,10 @@ from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.accountability import MatrixType as MatrixType
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError
-from fedlap.protocol.statistics import Gain
 from fedlap.storage.blobs import BlobStore, compute_file_digest
 from fedlap.storage.durable import create_directory_durably, sync_directory, sync_files
 from fedlap.storage.locks import lock_output_directory
 from fedlap.storage.scratch import open_scratch_directory
-
-MIN_KEPT_SHARE = 0.95
 
 
 @dataclass(frozen=True)
@@ -42,8 +40,8 @@ class ExportedFile:
     path: str
     is_signed: bool
     is_finished: bool
-    kept_share: float
-    """An estimate of the share of the job's gain that the file's tensor types hold."""
+    kept_share: float | None
+    """The share of the job's gain that the file keeps by `compute_loss`, or None without that function."""
 
 
 def _require_new_file(path: Path) -> None:
@@ -73,31 +71,6 @@ def _stage_file(output_path: Path) -> Iterator[Path]:
                 sync_directory(output_path.parent)
 
 
-def _write_model(
-    exporter: GgufExporter, path: Path, matrix_type: MatrixType | None, gain: Gain | None
-) -> tuple[int, float]:
-    """Return the size of the header and the kept share. Refuse types that keep too little."""
-
-    def write_file(output_type: MatrixType | None) -> tuple[int, float]:
-        """A continuation must keep both its own gain and that of all jobs since the base."""
-        header_bytes, error = exporter.write_file(path, output_type)
-        errors = filter(None, (error, exporter.measure_continuation_error(output_type)))
-        return header_bytes, min(item.estimate_kept_share(gain) for item in errors)
-
-    header_bytes, share = write_file(matrix_type)
-    if share >= MIN_KEPT_SHARE:
-        return header_bytes, share
-    for sufficient_type in get_args(MatrixType):
-        if write_file(sufficient_type)[1] >= MIN_KEPT_SHARE:
-            break
-    types = matrix_type or "the base's tensor types"
-    raise InvalidInputError(
-        f"the job's change is too fine for {types}: the file might keep only {share:.1%} of its gain, "
-        f"and must keep {MIN_KEPT_SHARE:.0%}. `--type {sufficient_type}` holds it, "
-        f"in {path.stat().st_size / 1e6:,.0f} MB"
-    )
-
-
 async def export_gguf(
     client: OperatorClient,
     reference: str,
@@ -106,10 +79,12 @@ async def export_gguf(
     *,
     matrix_type: MatrixType | None = None,
     as_delta: bool = False,
+    compute_loss: ComputeLoss | None = None,
 ) -> ExportedFile:
     """Export JOB or JOB@VERSION of a job whose model is a GGUF file.
 
     The tensors keep their types, except that trained matrices with fewer bits get `matrix_type`.
+    With `compute_loss`, the measured share of the gain decides whether the types suffice.
     """
     if matrix_type not in (None, *get_args(MatrixType)):
         raise InvalidInputError(
@@ -120,10 +95,11 @@ async def export_gguf(
         store, model_path = BlobStore(path.with_name("blobs"), is_durable=False), path.with_name("model")
         chain = await download_chain(client, status, version, store, list_estimate_blobs, report_progress)
         privacy = describe_privacy(chain.descriptor)
-        report_progress("Quantising tensors", 0, None)
+        report_progress("Quantising and evaluating" if compute_loss else "Quantising tensors", 0, None)
         exporter = await asyncio.to_thread(GgufExporter, chain, version, store.get_path)
-        gain = status.quality.gain if version == status.latest_version else None
-        header_bytes, share = await asyncio.to_thread(_write_model, exporter, model_path, matrix_type, gain)
+        header_bytes, share, _ = await asyncio.to_thread(
+            write_checked_model, exporter, model_path, matrix_type, compute_loss
+        )
         digest = await asyncio.to_thread(compute_file_digest, model_path)
         report_progress("Waiting for the leader to rebuild and sign the file", 0, None)
         reply = await client.sign_file(status.job_id, version, digest, matrix_type, has_delta=as_delta)

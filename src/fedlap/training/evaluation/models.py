@@ -11,9 +11,11 @@ from typing import Any, NamedTuple
 
 import torch
 
+from fedlap.model.gguf.checkpoint import convert_to_directory
 from fedlap.model.provenance import PROVENANCE_FILE_NAME, get_sidecar_path, read_provenance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
+from fedlap.storage.scratch import open_scratch_directory
 from fedlap.training.chats.files import read_chats
 from fedlap.training.chats.formats import Chat
 from fedlap.training.dataset import encode_held_out_windows
@@ -160,6 +162,12 @@ def evaluate_model(
 def compute_held_out_loss(model_directory: Path, chat_path: Path, max_length: int) -> float:
     """Return the mean cross-entropy per assistant token of all chats in `chat_path`."""
     return evaluate_model(model_directory, read_chats(chat_path), max_length).loss
+
+
+def compute_gguf_loss(chats: Sequence[Chat], model_path: Path, max_length: int) -> float:
+    """Return the loss that `eval --data` computes for the GGUF file at `model_path`."""
+    with open_scratch_directory() as directory:
+        return evaluate_model(convert_to_directory(model_path, directory / "model"), chats, max_length).loss
 
 
 def list_job_specs(model_paths: Iterable[Path]) -> list[JobSpec]:
