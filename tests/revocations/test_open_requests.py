@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from urllib.parse import urlencode
 
 import pytest
 from aiohttp import web
@@ -10,18 +11,32 @@ from aiohttp import web
 from fedlap.aggregator.download.service import DownloadService
 from fedlap.coordinator.api import operator_api
 from fedlap.coordinator.api.disk_space import SPACE_PATH, DiskSpace
+from fedlap.coordinator.server import Coordinator
 from fedlap.coordinator.state.store import StateStore
+from fedlap.key_holder.leader import KeyHolderLeader
+from fedlap.key_holder.server import ENDPOINTS
 from fedlap.operations import open_operator_client
-from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory, load_authority
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.cdn import CdnCommand
 from fedlap.protocol.device_messages import BLOB_PATH
-from fedlap.protocol.errors import FedlapError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import (
+    UNKNOWN_REVOCATIONS_TEXT,
+    FedlapError,
+    UnauthenticatedError,
+    UnavailableError,
+)
+from fedlap.protocol.key_holder_messages import END_PATH, EndRequest
+from fedlap.protocol.operator_messages import HEALTH_FALLBACK_QUERY, NODE_STATUS_PATH
+from fedlap.protocol.revocation_messages import LIST_PATH
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.revocations import owner
 from fedlap.runtime.revocations.receiver import RevocationReceiver
+from fedlap.security.machines import parse_machine_id
 from fedlap.security.signed_urls import create_cdn_access
+from fedlap.transport.access import HEALTH_ONLY_KEY
+from fedlap.transport.http_client import HttpClient, create_client_context
 from tests.revocations.test_list import request_status, run_nodes
 from tests.support.cluster import create_http_client, provision_cluster, wait_until
 
@@ -134,50 +149,119 @@ async def test_deposed_leader_answers_no_planning_request(tmp_path, monkeypatch)
                 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing cancels these requests")
-@pytest.mark.parametrize(
-    ("role", "node_id", "handler", "method", "path"),
-    [
-        ("coordinator", "coordinator-1", (DiskSpace, "_handle_request"), "POST", SPACE_PATH),
-        (
-            "device",
-            "aggregator-1",
-            (DownloadService, "_handle_blob"),
-            "GET",
-            BLOB_PATH.format(digest="0" * 64),
-        ),
-    ],
-    ids=["request of a node", "transfer at a cut-off aggregator"],
-)
-async def test_no_open_request_outlasts_its_revocation(
-    tmp_path, monkeypatch, role, node_id, handler, method, path
-):
-    has_started, may_reply = asyncio.Event(), asyncio.Event()
+class HeldHandler:
+    """Replaces a request handler, and replies once the test permits it."""
 
-    async def reply_later(service, request):
-        has_started.set()
-        await may_reply.wait()
+    def __init__(self):
+        self.has_started, self.may_reply = asyncio.Event(), asyncio.Event()
+
+    async def __call__(self, request):
+        self.has_started.set()
+        await self.may_reply.wait()
         return web.json_response({})
 
-    async def refuse_update(receiver, update):
-        raise UnavailableError("cut off")
+    async def start_request(self, http, method, url):
+        request = asyncio.create_task(http.request_json(method, url, timeout_seconds=120))
+        await wait_until(self.has_started.is_set)
+        return request
 
+
+async def refuse_update(receiver, update):
+    raise UnavailableError("cut off")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing cancels these requests")
+@pytest.mark.parametrize("exclusion", ["token entry", "replacement entry", "request of the replacement"])
+async def test_exclusion_of_a_node_ends_its_open_request(tmp_path, monkeypatch, exclusion):
+    def create_client(serial):
+        token_id = str(parse_machine_id(authority.get_token_id("coordinator-2"))._replace(serial=serial))
+        token = authority.create_token_issuer().issue_token("coordinator", "coordinator-2", token_id=token_id)
+        return token_id, HttpClient(create_client_context(authority.ca_certificate), token)
+
+    monkeypatch.setattr(DiskSpace, "_handle_request", handler := HeldHandler())
+    async with open_operators(tmp_path) as (operator, _):
+        config, authority = (
+            load_node_config(get_node_directory(tmp_path, "coordinator-1")),
+            load_authority(tmp_path),
+        )
+        (old_id, old_http), (new_id, new_http) = create_client(1), create_client(2)
+        async with old_http, new_http:
+            request = await handler.start_request(old_http, "POST", config.url + SPACE_PATH)
+            if exclusion == "request of the replacement":
+                await new_http.request_json("GET", config.url + LIST_PATH, timeout_seconds=120)
+            else:
+                await operator.add_revocation(
+                    f"token:{old_id}" if exclusion == "token entry" else f"before:{new_id}"
+                )
+            handler.may_reply.set()
+            with pytest.raises(UnauthenticatedError, match="revoked"):
+                await request
+
+
+@pytest.mark.xfail(strict=True, reason="nothing cancels these requests")
+async def test_transfer_at_a_cut_off_aggregator_does_not_outlast_a_revocation(tmp_path, monkeypatch):
     async def is_serving():
         return await request_status(tmp_path, "aggregator-1", "viewer") == 200
 
-    monkeypatch.setattr(*handler, reply_later)
+    monkeypatch.setattr(DownloadService, "_handle_blob", handler := HeldHandler())
     monkeypatch.setattr(owner, "_LEASE_STALL_TIMEOUTS", 0)
     async with (
         open_operators(tmp_path, "aggregator-1") as (operator, _),
-        create_http_client(tmp_path, role, "stolen") as http,
+        create_http_client(tmp_path, "device", "stolen") as http,
     ):
         await wait_until(is_serving)
-        url = load_node_config(get_node_directory(tmp_path, node_id)).url + path
-        request = asyncio.create_task(http.request_json(method, url, timeout_seconds=120))
-        await wait_until(has_started.is_set)
-        if role == "device":
-            monkeypatch.setattr(RevocationReceiver, "apply_update", refuse_update)
+        url = load_node_config(get_node_directory(tmp_path, "aggregator-1")).url
+        request = await handler.start_request(http, "GET", url + BLOB_PATH.format(digest="0" * 64))
+        monkeypatch.setattr(RevocationReceiver, "apply_update", refuse_update)
         await operator.add_revocation("subject:stolen")
-        may_reply.set()
-        (outcome,) = await asyncio.gather(request, return_exceptions=True)
-    assert isinstance(outcome, FedlapError)
+        handler.may_reply.set()
+        with pytest.raises(UnavailableError, match=UNKNOWN_REVOCATIONS_TEXT):
+            await request
+
+
+@pytest.mark.xfail(strict=True, reason="nothing cancels these requests")
+async def test_status_request_that_outlasts_the_lease_gets_only_the_health(tmp_path, monkeypatch):
+    health_flags = []
+
+    async def record_flag(service, request):
+        health_flags.append(request[HEALTH_ONLY_KEY])
+        if not request[HEALTH_ONLY_KEY]:
+            monkeypatch.setattr(RevocationReceiver, "apply_update", refuse_update)
+            await asyncio.Event().wait()
+        return web.json_response({})
+
+    monkeypatch.setattr(Coordinator, "_get_node_status", record_flag)
+    async with open_operators(tmp_path) as (operator, _):
+        url = load_node_config(get_node_directory(tmp_path, "coordinator-1")).url + NODE_STATUS_PATH
+        await operator.http.request_json(
+            "GET", f"{url}?{urlencode(HEALTH_FALLBACK_QUERY)}", timeout_seconds=45
+        )
+    assert health_flags == [False, True]
+
+
+@pytest.mark.xfail(strict=True, reason="a change outlasts its request")
+async def test_key_holder_refuses_a_change_that_waited_during_the_revocation(tmp_path, monkeypatch):
+    end_jobs, has_started, may_continue = KeyHolderLeader.end_jobs, asyncio.Event(), asyncio.Event()
+    outcomes = []
+
+    async def end_jobs_later(leader, request):
+        has_started.set()
+        await may_continue.wait()
+        outcomes.extend(await asyncio.gather(end_jobs(leader, request), return_exceptions=True))
+
+    monkeypatch.setitem(ENDPOINTS, END_PATH, (EndRequest, end_jobs_later, ["operator"]))
+    provision_cluster(tmp_path)
+    directory = tmp_path / "key-holders"
+    async with (
+        run_nodes(tmp_path, "key-holder-1"),
+        open_operator_client(directory / "operator.toml") as operator,
+        create_http_client(directory, "operator", "stolen") as http,
+    ):
+        await operator.list_job_keys()
+        url = load_node_config(get_node_directory(tmp_path, "key-holder-1")).url + END_PATH
+        request = asyncio.create_task(http.request_json("POST", url, EndRequest(()), timeout_seconds=120))
+        await wait_until(has_started.is_set)
+        await operator.add_revocation("subject:stolen")
+        may_continue.set()
+        await asyncio.gather(request, wait_until(lambda: outcomes), return_exceptions=True)
+    assert isinstance(outcomes[0], UnauthenticatedError)
