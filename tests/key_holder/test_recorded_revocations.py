@@ -109,7 +109,7 @@ async def test_merge_accepts_a_revocation_of_a_whole_token_from_0_3_0(
 
     class EarlierLogLoader(LogLoader):
         async def load_log(self, reference, entry_type):
-            return [f"token:{credential}", "subject:other"]
+            return [f"token:{credential}", "subject:other"] if entry_type is str else []
 
     async with run_key_holders(POLICY, **SETTINGS) as former:
         save_history(former, tmp_path / "former")

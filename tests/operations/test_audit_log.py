@@ -9,7 +9,7 @@ from typer.testing import CliRunner
 from fedlap.cli.main import app
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.state import store
-from fedlap.key_holder.audit_log import current_caller
+from fedlap.key_holder.callers import current_caller
 from fedlap.operations import open_operator_client
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.operations.custody.key_holder_merge import merge_history

@@ -170,7 +170,6 @@ async def refuse_update(receiver, update):
     raise UnavailableError("cut off")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing cancels these requests")
 @pytest.mark.parametrize("exclusion", ["token entry", "replacement entry", "request of the replacement"])
 async def test_exclusion_of_a_node_ends_its_open_request(tmp_path, monkeypatch, exclusion):
     def create_client(serial):
@@ -198,7 +197,6 @@ async def test_exclusion_of_a_node_ends_its_open_request(tmp_path, monkeypatch, 
                 await request
 
 
-@pytest.mark.xfail(strict=True, reason="nothing cancels these requests")
 async def test_transfer_at_a_cut_off_aggregator_does_not_outlast_a_revocation(tmp_path, monkeypatch):
     async def is_serving():
         return await request_status(tmp_path, "aggregator-1", "viewer") == 200
@@ -219,7 +217,6 @@ async def test_transfer_at_a_cut_off_aggregator_does_not_outlast_a_revocation(tm
             await request
 
 
-@pytest.mark.xfail(strict=True, reason="nothing cancels these requests")
 async def test_status_request_that_outlasts_the_lease_gets_only_the_health(tmp_path, monkeypatch):
     health_flags = []
 
@@ -239,7 +236,6 @@ async def test_status_request_that_outlasts_the_lease_gets_only_the_health(tmp_p
     assert health_flags == [False, True]
 
 
-@pytest.mark.xfail(strict=True, reason="a change outlasts its request")
 async def test_key_holder_refuses_a_change_that_waited_during_the_revocation(tmp_path, monkeypatch):
     end_jobs, has_started, may_continue = KeyHolderLeader.end_jobs, asyncio.Event(), asyncio.Event()
     outcomes = []

@@ -1,24 +1,13 @@
-"""The entries of the key holders' audit log, and the caller to whom they attribute a change."""
+"""Merges the audit log of another history of the key holders. No I/O."""
 
 import itertools
 from collections.abc import Iterable, Sequence
-from contextvars import ContextVar
 
 from msgspec.structs import replace
 
 from fedlap.protocol.accountability import Actor, AuditEntry
-from fedlap.security.roles import NODE_ROLES
-from fedlap.security.tokens import Identity
 
-current_caller = ContextVar[Identity | None]("current_caller", default=None)
-"""Of the request that the current task serves."""
 _MERGE_MARKER = "; from a history merged by "
-
-
-def get_audited_actor() -> Actor | None:
-    """A coordinator deletes a key only after its job's end, which the cluster records."""
-    caller = current_caller.get()
-    return Actor(*caller) if caller and caller.role not in NODE_ROLES else None
 
 
 def select_merged_entries(

@@ -19,7 +19,7 @@ from fedlap.aggregation.privacy.bounds import compute_cost_limits
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.codec.ring import Words
 from fedlap.failpoints import reach_step
-from fedlap.key_holder.audit_log import get_audited_actor
+from fedlap.key_holder.callers import CallerCheckingLock, get_audited_actor
 from fedlap.key_holder.charge_runs import Charges, parse_charges
 from fedlap.key_holder.cost_ledger import PIN_SECONDS, EntryBatch
 from fedlap.key_holder.envelopes import EnvelopeChecker
@@ -101,7 +101,7 @@ class KeyHolderLeader:
         self._identity_key = identity_key
         self._policy = policy
         self._load_enrolments = load_enrolments
-        self._lock = asyncio.Lock()
+        self._lock = CallerCheckingLock(verifier)
         self._check_lock = asyncio.Lock()
         self._pending_checks: list[_PendingCheck] = []
         self._checkers: dict[api.RoundReference, EnvelopeChecker] = {}
@@ -276,6 +276,11 @@ class KeyHolderLeader:
     async def record_revocations(self, log: Log[str], actor: Actor | None = None) -> None:
         async with self._lock:
             await self.store.record_revocations(log, actor)
+
+    async def wait_for_changes(self) -> None:
+        """Return once the changes that have passed the check of their caller are durable."""
+        async with self._lock:
+            await self.store.flush_state()
 
     async def check_updates(self, request: api.CheckRequest) -> api.CheckReply:
         job = await self._get_job(request.round)

@@ -72,9 +72,10 @@ class KeyHolderRevocations(RevocationOwner):
         log: Log[str],
         leadership: Leadership,
         record_log: Callable[[Log[str], Actor | None], Awaitable[None]],
+        wait_for_changes: Callable[[], Awaitable[None]],
     ) -> None:
         super().__init__(receiver, log, leadership.confirm)
-        self._record_log = record_log
+        self._record_log, self._wait_for_changes = record_log, wait_for_changes
         self._copied_version = 0
         self._copied = ChangeSignal()
 
@@ -93,6 +94,10 @@ class KeyHolderRevocations(RevocationOwner):
                 "the revocation is in force, but only on this key holder's disk, because no coordinator has "
                 "copied it. Repeat it once one runs, or with the key holders' directory"
             )
+
+    async def _append_entries(self, entries: Collection[str], actor: Actor | None) -> None:
+        await super()._append_entries(entries, actor)
+        await self._wait_for_changes()  # One that began before the publication may be a revoked caller's.
 
     async def _commit_log(self, log: Log[str], actor: Actor | None) -> None:
         await self._record_log(log, actor)

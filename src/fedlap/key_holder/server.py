@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from fedlap.codec.warm_up import compile_kernels
-from fedlap.key_holder.audit_log import current_caller
+from fedlap.key_holder.callers import current_caller
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.revocations import KeyHolderRevocations, Revocations
 from fedlap.key_holder.rounds import RoundCache
@@ -172,7 +172,9 @@ class KeyHolder:
         )
         await leader.store.start_term()
         log = await self._revocations.load_log(leader.store.state.revocation_log)
-        self._owner = KeyHolderRevocations(self._receiver, log, leadership, leader.record_revocations)
+        self._owner = KeyHolderRevocations(
+            self._receiver, log, leadership, leader.record_revocations, leader.wait_for_changes
+        )
         await self._owner.add_entries(())  # The list must apply to the first envelope.
         self._terms.set_leader(leader)
         await run_until_first_exit(leader.run(), self._owner.run(), leadership.wait_until_lost())

@@ -7,7 +7,7 @@ its time of issue, so every copy of a cluster directory orders machines alike, a
 import re
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from fedlap.protocol.errors import InvalidInputError
@@ -43,7 +43,8 @@ def create_serial(previous_serial: int) -> int:
 
 
 class MachineList:
-    def __init__(self) -> None:
+    def __init__(self, on_change: Callable[[], None] = lambda: None) -> None:
+        self._on_change = on_change
         self._latest_ids: dict[tuple[str, str], MachineId] = {}
 
     def get_latest_id(self, machine_id: MachineId) -> MachineId:
@@ -51,7 +52,9 @@ class MachineList:
         return max(machine_id, self._latest_ids.get(machine_id[:2], machine_id))
 
     def record_machine(self, machine_id: MachineId) -> None:
-        self._latest_ids[machine_id[:2]] = self.get_latest_id(machine_id)
+        if (latest_id := self.get_latest_id(machine_id)) != self._latest_ids.get(machine_id[:2]):
+            self._latest_ids[machine_id[:2]] = latest_id
+            self._on_change()
 
     def record_entries(self, entries: Iterable[str]) -> None:
         """Apply the replacements among the revocation `entries`."""

@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
 from fedlap.protocol.encoding import IDENTIFIER_SYNTAX, Identifier
-from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import FedlapError, InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.security.generations import (
     HASH_ENTRY_PATTERN,
     list_lookup_keys,
@@ -199,7 +199,9 @@ class TokenVerifier:
         revocations: Collection[str] = (),
     ) -> None:
         self._fixed_revocations = set(list_lookup_keys(revocations))
-        self.machines = MachineList()
+        self._open_requests: dict[asyncio.Timeout, Identity] = {}
+        self._cancellation_errors: dict[asyncio.Timeout, FedlapError] = {}
+        self.machines = MachineList(self.cancel_revoked_requests)
         self.machines.record_entries(revocations)
         self._origins = list(origins)
         self._keys = [(key, load_public_key(key.public_key)) for key in keys]
@@ -207,7 +209,6 @@ class TokenVerifier:
         self._verified: OrderedDict[str, tuple[Identity, float]] = OrderedDict()
         self._revocations: Container[str] = ()
         self._require_current: Callable[[Identity], Awaitable[None]] | None = None
-        self._open_requests: dict[asyncio.Timeout, Identity] = {}
 
     def set_revocations(
         self, entries: Container[str], require_current: Callable[[Identity], Awaitable[None]] | None = None
@@ -230,7 +231,7 @@ class TokenVerifier:
 
     @contextlib.asynccontextmanager
     async def guard_request(self, identity: Identity) -> AsyncIterator[Callable[[], object]]:
-        """Cancel the block and raise RejectedTokenError once `identity` is revoked.
+        """Cancel the block once `identity` is revoked, or by cancel_requests, and raise the cause.
 
         Yield a function that exempts the rest of the block.
         """
@@ -241,15 +242,21 @@ class TokenVerifier:
                 yield lambda: self._open_requests.pop(scope, None)
         except TimeoutError:
             if scope.expired():
-                raise RejectedTokenError(identity, "revoked") from None
+                raise self._cancellation_errors[scope] from None
             raise
         finally:
             self._open_requests.pop(scope, None)
+            self._cancellation_errors.pop(scope, None)
 
     def cancel_revoked_requests(self) -> None:
         """Call it after each addition to the entries of set_revocations."""
-        for scope in [scope for scope, identity in self._open_requests.items() if self.is_revoked(identity)]:
-            del self._open_requests[scope]
+        self.cancel_requests(self.is_revoked, lambda identity: RejectedTokenError(identity, "revoked"))
+
+    def cancel_requests(
+        self, is_affected: Callable[[Identity], bool], create_error: Callable[[Identity], FedlapError]
+    ) -> None:
+        for scope in [scope for scope, identity in self._open_requests.items() if is_affected(identity)]:
+            self._cancellation_errors[scope] = create_error(self._open_requests.pop(scope))
             scope.reschedule(0)
 
     def verify_token(self, token: str, unix_seconds: float | None = None) -> Identity:

@@ -32,7 +32,7 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
     With `is_deferrable=False`, a request does not wait for the node's revocations to be current.
     With `has_health_fallback=True`, the handler reads HEALTH_ONLY_KEY, and callers may opt in to that.
     `on_rejection` is called with each RejectedTokenError.
-    The revocation of a client's or user's token cancels its open requests.
+    The revocation of a token cancels its open requests, and so does the end of the lease that admitted them.
     """
     options = dict(route.kwargs)
     prefix = route.path.split("/")[1]
@@ -43,7 +43,7 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
     has_health_fallback = options.pop("has_health_fallback", False)
     on_rejection = options.pop("on_rejection", lambda error: None)
 
-    async def authorise_request(request: web.Request, roles: Collection[Role]) -> None:
+    async def authorise_request(request: web.Request, roles: Collection[Role]) -> Identity:
         request[IDENTITY_KEY] = identity = verify_bearer_token(
             request.headers.get("Authorization", ""), verifier
         )
@@ -52,27 +52,34 @@ def protect_route(route: web.RouteDef, verifier: TokenVerifier) -> web.RouteDef:
         get_connection(request).mark_authenticated(None if is_node else identity.subject)
         if not is_node:
             await request.app[PACER_KEY].wait_for_admission(identity.subject)
-        request[HEALTH_ONLY_KEY] = False
+            request[CONFIRMATION_KEY] = lambda: verifier.confirm_identity(identity)
+        return identity
+
+    async def run_handler(
+        request: web.Request, identity: Identity, is_health_only: bool
+    ) -> web.StreamResponse:
+        request[HEALTH_ONLY_KEY] = is_health_only
+        async with verifier.guard_request(identity) as request[EXEMPTION_KEY]:
+            return await route.handler(request)
+
+    async def serve_caller(request: web.Request, identity: Identity) -> web.StreamResponse:
         try:
             if is_deferrable:
                 await verifier.confirm_identity(identity)
+            return await run_handler(request, identity, is_health_only=False)
         except UnconfirmedRevocationsError:
             if not (has_health_fallback and HEALTH_FALLBACK_QUERY.items() <= set(request.query.items())):
                 raise
-            request[HEALTH_ONLY_KEY] = True
+        return await run_handler(request, identity, is_health_only=True)
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
+        if roles is PUBLIC:
+            return await route.handler(request)
         try:
-            if roles is not PUBLIC:
-                await authorise_request(request, roles)
-                if (identity := request[IDENTITY_KEY]).role not in NODE_ROLES:
-                    request[CONFIRMATION_KEY] = lambda: verifier.confirm_identity(identity)
-                    async with verifier.guard_request(identity) as request[EXEMPTION_KEY]:
-                        return await route.handler(request)
+            return await serve_caller(request, await authorise_request(request, roles))
         except RejectedTokenError as error:
             on_rejection(error)
             raise
-        return await route.handler(request)
 
     return web.RouteDef(route.method, route.path, handle_request, options)
 

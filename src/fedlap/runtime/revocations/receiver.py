@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from fedlap.protocol import revocation_messages as api
 from fedlap.protocol.errors import (
@@ -25,6 +26,7 @@ from fedlap.security.generations import DEVICE_PREFIX, RETIREMENT_PREFIX, list_l
 from fedlap.security.roles import NODE_ROLES
 from fedlap.security.signed_revocations import split_entries, verify_chunk
 from fedlap.security.tokens import Identity
+from fedlap.transport.access import EXEMPTION_KEY
 from fedlap.transport.server import create_response, get_identity, read_message
 
 DIRECTORY_NAME = "revocations"
@@ -58,6 +60,7 @@ class RevocationReceiver:
             node.verifier.cancel_revoked_requests,
         )
         self._lease = api.Lease(time.monotonic(), -math.inf)
+        self._lease_timer: asyncio.TimerHandle | None = None
         self._listed_ids: tuple[str, ...] = ()
         """The chunks of the list that came with the lease. `store` may have others, of any authority."""
         self._missing_source_count = 0 if config.role == "aggregator" else len(config.coordinators) // 2 + 1
@@ -95,6 +98,7 @@ class RevocationReceiver:
                 for part in await asyncio.to_thread(split_entries, entries, 0) if entries else ():
                     recorded_entries.update(list_lookup_keys(part))
                     self.node.verifier.machines.record_entries(part)
+                    self.node.verifier.cancel_revoked_requests()
                     await asyncio.sleep(0)
                 self.store.record_list()
                 self._missing_source_count -= 1
@@ -127,10 +131,23 @@ class RevocationReceiver:
             lease = update.lease
             if lease and self._lease.start_time <= lease.start_time <= time.monotonic() and self._is_ready():
                 self._lease, self._listed_ids, self._recorded_entries = lease, update.chunk_ids, set()
+                self._schedule_lease_end()
                 self._changed.notify()
             if update.chunks:
                 await self.store.wait_until_saved(_SAVE_TIMEOUT_SECONDS)
         return self._get_status()
+
+    def _schedule_lease_end(self) -> None:
+        if self._lease_timer is not None:
+            self._lease_timer.cancel()
+        remaining_seconds = self._lease.start_time + self._lease.duration_seconds - time.monotonic()
+        self._lease_timer = asyncio.get_running_loop().call_later(remaining_seconds, self._end_lease)
+
+    def _end_lease(self) -> None:
+        """From now on the owner confirms revocations that this node has not received."""
+        self._lease = replace(self._lease, duration_seconds=-math.inf)  # A timer can fire early.
+        problem = self._find_lease_problem(needs_complete_list=False)
+        self.node.verifier.cancel_requests(self._needs_lease, lambda _: self._create_lease_error(problem))
 
     def _get_status(self) -> api.ListStatus:
         store = self.store
@@ -140,6 +157,7 @@ class RevocationReceiver:
 
     async def _handle_update(self, request: web.Request) -> web.Response:
         update = await read_message(request, api.ListUpdate, api.MAX_MESSAGE_SIZE_BYTES)
+        request[EXEMPTION_KEY]()  # The chunks may revoke their sender.
         return create_response(await self.apply_update(update))
 
     async def _send_part(self, request: web.Request) -> web.Response:
@@ -184,12 +202,15 @@ class RevocationReceiver:
 
     async def _admit_request(self, identity: Identity) -> None:
         """Return once the list suffices for the role of `identity`. Raise UnavailableError otherwise."""
-        config = self.node.config
-        if identity.role in NODE_ROLES and (identity.role, config.role) != ("aggregator", "coordinator"):
+        if not self._needs_lease(identity):
             timeout_seconds = min(self._start_deadline - time.monotonic(), _START_TIMEOUT_SECONDS)
             await self._changed.wait_until(lambda: self._missing_source_count <= 0, timeout_seconds)
             return
         await self._wait_for_lease(lambda: self._find_lease_problem(identity.role != "aggregator"))
+
+    def _needs_lease(self, identity: Identity) -> bool:
+        roles = identity.role, self.node.config.role
+        return identity.role not in NODE_ROLES or roles == ("aggregator", "coordinator")
 
     def _find_lease_problem(self, needs_complete_list: bool) -> str | None:
         if time.monotonic() >= self._lease.start_time + self._lease.duration_seconds:
@@ -198,9 +219,12 @@ class RevocationReceiver:
         return None if is_sufficient else "the restored cluster awaits its aggregators"
 
     async def _wait_for_lease(self, find_problem: Callable[[], str | None]) -> None:
-        config = self.node.config
-        if not await self._changed.wait_until(lambda: not find_problem(), _HOLD_SECONDS[config.role]):
-            raise (UnconfirmedRevocationsError if self.store.has_list else UnavailableError)(
-                f"{config.node_id} {UNKNOWN_REVOCATIONS_TEXT}: {find_problem()}",
-                _RETRY_AFTER_SECONDS,
-            )
+        if not await self._changed.wait_until(
+            lambda: not find_problem(), _HOLD_SECONDS[self.node.config.role]
+        ):
+            raise self._create_lease_error(find_problem())
+
+    def _create_lease_error(self, problem: str | None) -> UnavailableError:
+        return (UnconfirmedRevocationsError if self.store.has_list else UnavailableError)(
+            f"{self.node.config.node_id} {UNKNOWN_REVOCATIONS_TEXT}: {problem}", _RETRY_AFTER_SECONDS
+        )
