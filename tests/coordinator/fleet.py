@@ -37,14 +37,15 @@ def run_clients(directory, trainers, first_index=0):
 
 
 @contextlib.asynccontextmanager
-async def run_servers(directory, **options):
+async def run_servers(directory, on_start=lambda node_id: None, **options):
     """Run one coordinator, two aggregators and a key holder on this event loop, and yield an operator.
 
-    `options` go to provision_cluster.
+    `on_start` is called in each node's task, and `options` go to provision_cluster.
     """
 
-    def run_node(run, node_id):
-        return run(get_node_directory(directory, node_id))
+    async def run_node(run, node_id):
+        on_start(node_id)
+        await run(get_node_directory(directory, node_id))
 
     provision_cluster(directory, 1, 2, **options)
     servers = [
