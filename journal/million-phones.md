@@ -110,7 +110,7 @@ They are now 9 s and 10 s, of which the submission takes 3 s. The allocator need
 My first explanation of the 33 GB was the garbage collector. The worker's thresholds put its first full collection 3.5 hours into the run, and an ended client is a cycle.
 That leak is real, so a full collection, which takes 0.15 s, now runs every few minutes. But it was not the cause: one worker with half a core for a thirteenth of the fleet grew from about 450 to 1,000 MB in five minutes with either setting.
 Its memory follows its TLS connections, which pile up under overload: 190 MB with 86, 317 MB with 696 and 456 MB with 1,172. A collection and `malloc_trim` returned only 36 MB.
-The longer of those runs reached 750 MB with 1,100 descriptors, so fragmentation probably adds to it. Limiting the idle clients that run at once would bound it, but would also hide their load during an outage. Not built.
+The longer of those runs reached 750 MB with 1,100 descriptors, so fragmentation probably adds to it. A worker now [limits the idle clients that run at once](bugs/r6-K26-worker-memory.md).
 
 Without overload there is little growth. In 260 rounds of a small fleet, a worker grew from 356 to 477 MB, the leader from 275 to 322 MB and an aggregator from 239 to 288 MB. A worker's figure includes the mapped revisions, which all workers share.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 import tracemalloc
 from collections import defaultdict
@@ -107,14 +108,25 @@ async def test_offline_phone_takes_under_100_bytes(tmp_path):
         tracemalloc.stop()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing limits the idle clients that run at once"
-)
+@pytest.mark.parametrize(("is_in_job", "expected_count"), [(False, 1000), (True, 1500)])
 @use_virtual_clock
-async def test_worker_whose_check_ins_do_not_end_does_not_load_every_phone(tmp_path, monkeypatch):
-    monkeypatch.setattr(Phone, "run_client", lambda *_: asyncio.Event().wait())
-    phones = [PhoneSpec(client_id="a", token="a", privacy=None)] * 5000
+async def test_worker_whose_check_ins_do_not_end_does_not_load_every_phone(
+    tmp_path, monkeypatch, is_in_job, expected_count
+):
+    answered, started_phones = asyncio.Event(), []
+
+    async def run_client(phone, task):
+        started_phones.append(phone)
+        await answered.wait()
+        return math.inf
+
+    monkeypatch.setattr(Phone, "run_client", run_client)
+    monkeypatch.setattr(Phone, "is_in_job", is_in_job)
+    phones = [PhoneSpec(client_id="a", token="a", privacy=None)] * 1500
     population = create_idle_population(tmp_path, "http://127.0.0.1:1", Behaviour(train_seconds=1), phones)
     async with run_tasks([population.run_phones()]):
-        await asyncio.sleep(60)
-        assert 0 < len(population.phones) < len(phones)
+        await asyncio.sleep(20)
+        assert len(population.phones) == expected_count
+        answered.set()
+        await asyncio.sleep(20)
+        assert len(started_phones) == len(phones)

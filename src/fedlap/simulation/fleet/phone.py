@@ -32,6 +32,11 @@ class Phone:
         self._dropout_timer: asyncio.TimerHandle | None = None
         self._has_had_fault = False
 
+    @property
+    def is_in_job(self) -> bool:
+        """Whether its running client has received a job."""
+        return self._session is not None and self._session.has_seen_job
+
     def export_idle_state(self) -> bytes | None:
         return None if self._has_had_fault else self._context.device.export_idle_state()
 

@@ -22,6 +22,8 @@ from fedlap.simulation.scenario.availability import Task, Window
 _SCAN_INTERVAL_SECONDS = 0.02
 # An overloaded worker delays check-ins, and not the phones that train.
 _MAX_STARTS_PER_SCAN = 20
+# The running clients without a job. Each holds a TLS connection, about 0.25 MB, until it is answered.
+_MAX_JOBLESS_CLIENT_COUNT = 1000
 # These phones have never checked in, so a coordinator redirects them. The others have stored an aggregator.
 _NEW_PHONE_SHARE = 0.05
 
@@ -48,6 +50,8 @@ class Population:
         """By position: those whose client runs, or that a job or a fault has changed."""
         self.start_delays: list[float] = []
         """By how many seconds each start of a client was late. The caller empties it."""
+        self._jobless_positions: set[int] = set()
+        """The running clients that had no job at the last scan."""
         self._recorded_digests: set[str] = set()
         self._idle_states: list[bytes | None] = [None] * len(specs)
         self._origin = time.monotonic()
@@ -74,10 +78,11 @@ class Population:
             while True:
                 now = time.monotonic() - self._origin
                 positions = np.flatnonzero(self._start_times <= now)
-                order = np.argsort(self._start_times[positions])[:_MAX_STARTS_PER_SCAN]
+                order = np.argsort(self._start_times[positions])[: self._count_allowed_starts()]
                 for position in positions[order].tolist():
                     if (task := self._find_task(position, now)).start <= now:
                         self.start_delays.append(now - max(float(self._start_times[position]), task.start))
+                        self._jobless_positions.add(position)
                         tasks.create_task(self._run_phone(position, task))
                     self._start_times[position] = task.start if task.start > now else math.inf
                 await asyncio.sleep(_SCAN_INTERVAL_SECONDS)
@@ -88,6 +93,12 @@ class Population:
         phone.apply_fault(fault)
         if phone.restart_time != previous_restart_time and math.isfinite(self._start_times[position]):
             self._start_times[position] = phone.restart_time - self._origin
+
+    def _count_allowed_starts(self) -> int:
+        self._jobless_positions = {
+            position for position in self._jobless_positions if not self.phones[position].is_in_job
+        }
+        return min(_MAX_STARTS_PER_SCAN, _MAX_JOBLESS_CLIENT_COUNT - len(self._jobless_positions))
 
     def _find_task(self, position: int, now: float) -> Task:
         window = Window(*self._windows[position].tolist())
@@ -109,6 +120,7 @@ class Population:
     async def _run_phone(self, position: int, task: Task) -> None:
         phone = self._load_phone(position)
         start_time = await phone.run_client(Task(*(self._origin + seconds for seconds in task)))
+        self._jobless_positions.discard(position)
         self._start_times[position] = max(start_time, time.monotonic()) - self._origin
         if (state := phone.export_idle_state()) is not None:
             self._idle_states[position] = state

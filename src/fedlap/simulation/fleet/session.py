@@ -91,7 +91,7 @@ class Session:
     def __init__(self, context: PhoneContext, task: Task, on_training_start: Callable[[], None]) -> None:
         worker, phone = context.worker, context.phone
         self._task, self._availability = task, _TaskAvailability(task)
-        self._check_in_time, self._has_seen_job, self._should_end = task.end, False, asyncio.Event()
+        self._check_in_time, self.has_seen_job, self._should_end = task.end, False, asyncio.Event()
         self._context = context
         self._behaviour = worker.behaviour
         self._generator = context.generator
@@ -153,12 +153,12 @@ class Session:
         if isinstance(event, events.TrainingStarted):
             self._on_training_start()
         elif isinstance(event, events.CheckInAnswered):
-            self._has_seen_job |= event.reply.job is not None
+            self.has_seen_job |= event.reply.job is not None
             if event.reply.aggregators:
                 self._last_invitation = event.reply
         elif isinstance(event, events.IdleStarted) and self._availability.has_ended:
             self._should_end.set()
-        elif isinstance(event, events.IdleStarted) and not self._has_seen_job:
+        elif isinstance(event, events.IdleStarted) and not self.has_seen_job:
             self._check_in_time = time.monotonic() + event.retry_after_seconds
             self._should_end.set()
         elif isinstance(event, events.UpdateEncoded):
