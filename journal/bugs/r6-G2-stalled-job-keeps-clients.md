@@ -29,7 +29,7 @@ If another job took the silent clients first, the stalled one took them back as 
 One table of all clients would have replaced each scheduler's. The allocator already sees every other way into a job, so it now checks the last one.
 
 **Tests.** `tests/deterministic/test_allocation.py`, with a seeded test of random jobs and clients. In `tests/coordinator/test_allocator.py` the case "blocked" set the deleted flag.
-Its job now never commits, and may take clients until its first timeout. All scripts pass, with each cause of the first.
+It now has an outage, with the timing and assertions of 0.5.0, for which a job in an outage takes no client. A separate test bounds what a job takes that stalls without a known cause. All scripts pass, with each cause of the first.
 
 **Cost.** A job that cannot commit holds or takes clients for 30 to 70 s with short rounds, or for up to nine periods, and again at each retry. A full spool, a budget shortage and load errors
 used to block it at once. While jobs compete, a load or a first step that is silent for longer than the timeout succeeds only in a retry. A new leader forgets the backoffs. No format changed.

@@ -1,5 +1,6 @@
 """The allocator, above jobs that invite every offered client until their cohort is full."""
 
+import itertools
 import math
 import random
 from collections import Counter
@@ -21,6 +22,8 @@ class GreedyJob:
         self.can_commit = can_commit
         self.demand, self.clients, self.member_ids = demand, {}, set()
         self.withdrawn_ids, self.reports = [], []
+        self.stalled_ids = set()
+        """As in the scheduler, they do not count towards the cohort."""
 
     def get_demand(self):
         """Each call commits a version, if the job has its minimum."""
@@ -33,7 +36,8 @@ class GreedyJob:
     def record_reports(self, reports):
         self.reports += reports
         for report in reports:
-            if report.check_in.is_available and len(self.clients) < self.demand.cohort_size:
+            client_count = len(self.clients.keys() - self.stalled_ids)
+            if report.check_in.is_available and client_count < self.demand.cohort_size:
                 self.clients[report.client_id] = InvitedClient(
                     report.client_id, report.check_in, 0, math.inf, 0, 0
                 )
@@ -57,11 +61,11 @@ class Fleet:
         }
         self.allocator, self.jobs, self.now = ClientAllocator(), {}, 0.0
 
-    def add_job(self, job_id, cohort_size, member_ids=(), can_commit=True, **fields):
-        fields["activity"] = JobActivity(timeout_seconds=20, latest_version=0)
+    def add_job(self, job_id, cohort_size, member_ids=(), can_commit=True, has_outage=False, **fields):
+        fields["activity"] = JobActivity(timeout_seconds=20, latest_version=0, has_outage=has_outage)
         defaults = {"priority": 1, "eligibility": {}, "min_count": cohort_size // 2, "period_seconds": 2}
         demand = JobDemand(submitted_at=len(self.jobs), cohort_size=cohort_size, **defaults | fields)
-        job = self.jobs[job_id] = GreedyJob(demand, can_commit)
+        job = self.jobs[job_id] = GreedyJob(demand, can_commit and not has_outage)
         job.member_ids.update(member_ids)
         self.allocator.add_job(job_id, job, self.now)
         return job
@@ -147,22 +151,39 @@ def test_a_job_that_idle_clients_are_filling_takes_none_from_another():
     assert fleet.count_withdrawals() == 0
 
 
-@pytest.mark.parametrize("fields", [{"can_commit": False}, {"min_count": 50}], ids=["blocked", "too large"])
+@pytest.mark.parametrize("fields", [{"has_outage": True}, {"min_count": 50}], ids=["blocked", "too large"])
 @pytest.mark.parametrize("is_first", [False, True])
 def test_a_job_that_cannot_commit_keeps_only_clients_that_no_other_needs(fields, is_first):
     fleet = Fleet(30)
     for job_id in ("stuck", "healthy") if is_first else ("healthy", "stuck"):
         settings = {"cohort_size": 100, "priority": 100, "min_count": 5} | fields
         fleet.add_job(job_id, **settings if job_id == "stuck" else {"cohort_size": 20})
-        # A job is blocked only after its timeout.
-        fleet.run_check_ins(25 if "can_commit" in fields else 1)
+        fleet.run_check_ins(1)
     fleet.run_check_ins(40)
-    if "can_commit" in fields and not is_first:
-        fleet.jobs["healthy"].withdrawn_ids.clear()
     for _ in range(30):
         fleet.run_check_ins(1, 0.1)
         assert len(fleet.jobs["healthy"].clients) == 20
     assert not fleet.jobs["healthy"].withdrawn_ids
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_job_that_stalls_without_a_known_cause_keeps_surplus_clients_only_until_its_timeout(is_first):
+    fleet = Fleet(30)
+    for job_id in ("stuck", "healthy") if is_first else ("healthy", "stuck"):
+        settings = {"cohort_size": 100, "priority": 100, "min_count": 5, "can_commit": False}
+        fleet.add_job(job_id, **settings if job_id == "stuck" else {"cohort_size": 20})
+        fleet.run_check_ins(1)
+    healthy = fleet.jobs["healthy"]
+    fleet.run_check_ins(10)  # One window.
+    for _ in range(40):  # The stuck job's timeout.
+        assert len(healthy.clients) >= healthy.demand.min_count
+        fleet.run_check_ins(1)
+    withdrawal_count = len(healthy.withdrawn_ids)
+    assert withdrawal_count <= (0 if is_first else 8)
+    for _ in range(100):
+        fleet.run_check_ins(1, 0.1)
+        assert len(healthy.clients) == 20
+    assert len(healthy.withdrawn_ids) == withdrawal_count
 
 
 def test_a_client_that_refuses_a_job_is_counted_there_and_offered_to_the_others():
@@ -214,10 +235,13 @@ def refuse_updates(fleet, job, refused_ids):
 
     def get_demand(get_demand=job.get_demand):
         lagging_clients = [client for key, client in job.clients.items() if key in refused_ids]
+        job.stalled_ids = {item.client_id for item in lagging_clients if fleet.now > item.invited_at + 15}
         job.can_commit = len(job.clients) - len(lagging_clients) >= job.demand.min_count
         job.demand = replace(
             job.demand, activity=replace(job.demand.activity, lagging_clients=lagging_clients)
         )
+        for key, client in job.clients.items():
+            client.has_delivered = key not in refused_ids
         return get_demand()
 
     def record_reports(reports, record_reports=job.record_reports):
@@ -225,21 +249,54 @@ def refuse_updates(fleet, job, refused_ids):
         invited_ids = record_reports(reports)
         for client_id in new_ids.intersection(invited_ids):
             job.clients[client_id].invited_at = fleet.now
+            job.stalled_ids.discard(client_id)
         return invited_ids
 
     job.get_demand, job.record_reports = get_demand, record_reports
 
 
-STARVATION_MARK = pytest.mark.xfail(strict=True, reason="the jobs do not exchange the silent clients")
+def count_new_versions(fleet, seconds):
+    """Return by job the versions that it commits within `seconds`."""
+    versions = [job.demand.activity.latest_version for job in fleet.jobs.values()]
+    fleet.run_check_ins(seconds)
+    return [
+        job.demand.activity.latest_version - version
+        for job, version in zip(fleet.jobs.values(), versions, strict=True)
+    ]
 
 
-@pytest.mark.parametrize("is_alone", [True, pytest.param(False, marks=STARVATION_MARK)])
+@pytest.mark.parametrize("is_alone", [True, False])
 def test_a_job_commits_although_half_of_the_clients_fail_only_in_it(is_alone):
-    fleet = Fleet(10)
-    if not is_alone:
-        fleet.add_job("healthy", 9, min_count=4)
-        fleet.run_check_ins(1)
-    job = fleet.add_job("strict", 9, min_count=4)
-    refuse_updates(fleet, job, {f"en-US-{index}" for index in (2, 3, 4, 8, 9)})
+    for indices in itertools.combinations(range(10), 5):
+        fleet = Fleet(10)
+        if not is_alone:
+            fleet.add_job("healthy", 9, min_count=4)
+            fleet.run_check_ins(1)
+        refuse_updates(fleet, fleet.add_job("strict", 9, min_count=4), {f"en-US-{item}" for item in indices})
+        fleet.run_check_ins(150)
+        assert set(count_new_versions(fleet, 20)) == {20}, indices
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_two_jobs_commit_if_the_clients_that_work_in_each_suffice_for_both_minima(seed):
+    generator = random.Random(seed)
+    min_counts = [generator.randint(2, 6) for _ in range(2)]
+    fleet = Fleet(sum(min_counts) + generator.randint(0, 2))
+    client_ids = generator.sample(list(fleet.check_ins), len(fleet.check_ins))
+    for index, min_count in enumerate(min_counts):
+        reliable_ids, client_ids = client_ids[:min_count], client_ids[min_count:]
+        refused_ids = {key for key in fleet.check_ins if key not in reliable_ids and generator.random() < 0.6}
+        cohort_size, priority = min_count + generator.randint(0, 6), generator.choice([0.01, 1, 100])
+        job = fleet.add_job(f"job-{index}", cohort_size, min_count=min_count, priority=priority)
+        refuse_updates(fleet, job, refused_ids)
+        fleet.run_check_ins(generator.randint(1, 30))
     fleet.run_check_ins(600)
-    assert job.demand.activity.latest_version > 0
+    assert min(count_new_versions(fleet, 300)) == 300
+
+
+def test_clients_that_fail_in_both_jobs_rarely_interrupt_the_stronger_one():
+    fleet = Fleet(8)
+    for job_id in ("first", "second"):
+        refuse_updates(fleet, fleet.add_job(job_id, 4, min_count=4), {"en-US-6", "en-US-7"})
+        fleet.run_check_ins(1)
+    assert count_new_versions(fleet, 3000)[0] > 2850

@@ -157,6 +157,21 @@ def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fa
     run_checked_simulation(run_schedule, client_count=8)
 
 
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("seed", [0, 2])
+def test_two_jobs_exchange_the_clients_that_fail_in_only_one(seed, fault, client_faults):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=3 + seed)
+        await cluster.start_clients()
+        await cluster.wait_for_version(1)
+        await cluster.start_concurrent_job(OTHER_ID, rounds=6, min_updates=3, clients_per_round=3 + seed)
+        await cluster.wait_for_version(6, 400, OTHER_ID)
+
+    client_faults |= {(index, OTHER_ID): fault for index in random.Random(seed).sample(range(6), 3)}
+    run_checked_simulation(run_schedule, seed, client_count=6)
+
+
 def test_dead_clients_do_not_make_a_job_feasible(withdrawals):
     async def run_schedule(cluster):
         await cluster.start_servers()

@@ -9,7 +9,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -25,6 +25,8 @@ _MIN_WINDOW_SECONDS = 10.0
 _MIN_GROWTH_SHARE = 0.25
 # Of the cohort. It covers dropouts, and as a hysteresis keeps clients from moving back and forth.
 _MARGIN_SHARE = 0.1
+# A commit deletes the failures that are older than this many timeouts, because they may have been transient.
+_FAILURE_RETENTION_TIMEOUTS = 128
 
 _MINIMUM, _MARGIN, _COHORT, _SURPLUS, _BLOCKED = range(5)
 _Rank = tuple[int, float, float]
@@ -82,8 +84,8 @@ class _Claimant:
     """The idle clients that it could have had in its last window, oldest first."""
     silent_ids: set[str] = field(default_factory=set)
     """The invited clients that it cannot count on, although they are not absent."""
-    failed_ids: set[str] = field(default_factory=set)
-    """The clients that have been silent since its latest commit. It takes them last."""
+    failure_times: dict[str, float] = field(default_factory=dict)
+    """By client that has not delivered since, when it was last silent. The job takes those clients last."""
 
     @property
     def client_count(self) -> int:
@@ -124,19 +126,28 @@ class _Claimant:
             self.spare_times = {key: at for key, at in self.spare_times.items() if at >= min_time}
         activity = self.demand.activity
         if activity.latest_version > self.detector.activity.latest_version:
-            self.failed_ids.clear()
+            self._prune_failures(now)
         self.detector.record_activity(activity, self.job.clients.values(), now)
         previous_ids, self.silent_ids = self.silent_ids, self.detector.list_silent_ids(now)
         if self.silent_ids - previous_ids and self.client_count < self.demand.min_count:
             # Replace them or block the job now: in another job they would look like replacements.
             self.window_start, self.window_count = -math.inf, self.client_count
-        self.failed_ids |= self.silent_ids
+        self.failure_times |= dict.fromkeys(self.silent_ids, now)
         # A suspended client may return only after an hour, so a minimum must not depend on it.
         suspended_ids = {item.client_id for item in activity.lagging_clients if now > item.present_until}
         if self.client_count - len(suspended_ids - self.silent_ids) < self.demand.min_count:
             self.silent_ids |= suspended_ids
         if self.client_count >= self.demand.min_count:
             self.detector.start_attempt(now)
+
+    def _prune_failures(self, now: float) -> None:
+        min_time = now - _FAILURE_RETENTION_TIMEOUTS * self.demand.activity.timeout_seconds
+        clients = self.job.clients
+        self.failure_times = {
+            key: failed_at
+            for key, failed_at in self.failure_times.items()
+            if failed_at >= min_time and not (key in clients and clients[key].has_delivered)
+        }
 
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [item for item in self.job.clients.values() if now <= min(item.present_until, item.task_end)]
@@ -163,6 +174,14 @@ class _Claimant:
             report = replace(report, check_in=report.check_in.for_other_job(self.job_id))
         return bool(self.job.record_reports([report]))
 
+    def offer_invited_client(self, client: InvitedClient, now: float) -> bool:
+        """Offer a client of another job, with its latest report."""
+        age_seconds = now - client.reported_at
+        report = ClientReport(client.client_id, client.report, False, age_seconds, token_id=client.token_id)
+        if is_invited := self.offer_client(report):
+            self.job.announce_change()
+        return is_invited
+
     def record_spare_client(self, client_id: str, now: float) -> None:
         self.spare_times.pop(client_id, None)
         self.spare_times[client_id] = now
@@ -170,8 +189,11 @@ class _Claimant:
             del self.spare_times[next(iter(self.spare_times))]
 
 
-_Move = tuple[_Claimant, InvitedClient]
-"""The donor, and its client."""
+class _Move(NamedTuple):
+    donor: _Claimant
+    client: InvitedClient
+    replacement: InvitedClient | None = None
+    """A silent client of the receiver that the donor gets in exchange."""
 
 
 class ClientAllocator:
@@ -244,7 +266,7 @@ class ClientAllocator:
             is_starved = deficit_count > 0 and growth_count < _MIN_GROWTH_SHARE * (
                 deficit_count + growth_count
             )
-            if is_starved and not claimant.is_blocked:
+            if is_starved and not (claimant.is_blocked or claimant.demand.activity.has_outage):
                 self._take_clients(claimant, now)
             claimant.window_start, claimant.window_count = now, claimant.client_count
         for claimant in sorted(self._claimants.values(), key=lambda item: item.detector.retry_at):
@@ -291,7 +313,7 @@ class ClientAllocator:
         if described is not None and not check_in.is_available:
             described.offer_client(report)  # The job counts its refusals.
             claimants = [item for item in claimants if item is not described]
-        claimants.sort(key=lambda item: item is not holder)
+        claimants.sort(key=lambda item: (item is not holder, client_id in item.failure_times))
         chosen = next((item for item in claimants if item.offer_client(report)), None)
         if chosen is not None and holder is not None and chosen is not holder:
             holder.job.withdraw_client(client_id)
@@ -303,11 +325,14 @@ class ClientAllocator:
         return chosen
 
     def _take_clients(self, receiver: _Claimant, now: float) -> None:
-        moves, detector, min_count = (
-            self._plan_moves(receiver, now),
-            receiver.detector,
-            receiver.demand.min_count,
-        )
+        detector, min_count = receiver.detector, receiver.demand.min_count
+        moves = self._plan_moves(receiver, (), now)
+        untried_count = sum(move.client.client_id not in receiver.failure_times for move in moves)
+        if receiver.client_count + untried_count < min_count:
+            # A silent client may only be slow, so it leaves only if the minimum requires that.
+            present_clients = receiver.list_present_clients(now)
+            silent_clients = [item for item in present_clients if item.client_id in receiver.silent_ids]
+            moves = self._plan_moves(receiver, silent_clients, now)
         receiver.is_infeasible = receiver.client_count + len(moves) < min_count
         if receiver.is_infeasible:
             # It would otherwise take the same clients again, as soon as another job has made them work.
@@ -318,18 +343,22 @@ class ClientAllocator:
             detector.stop_attempt()
             return
         detector.start_attempt(now)
-        for donor, client in moves:
-            age_seconds = now - client.reported_at
-            report = ClientReport(
-                client.client_id, client.report, False, age_seconds, token_id=client.token_id
-            )
-            if receiver.offer_client(report):
+        for donor, client, replacement in moves:
+            if receiver.offer_invited_client(client, now):
                 donor.withdraw_client(client.client_id, now)
                 detector.has_taken_clients = True
-                receiver.job.announce_change()
+                if replacement is not None:
+                    # If the donor declines it now, it is offered again at its next check-in.
+                    receiver.withdraw_client(replacement.client_id, now)
+                    donor.offer_invited_client(replacement, now)
 
-    def _plan_moves(self, receiver: _Claimant, now: float) -> list[_Move]:
-        """Take from the weakest claim first, and a job's members last, because they lose their round."""
+    def _plan_moves(
+        self, receiver: _Claimant, replacements: Sequence[InvitedClient], now: float
+    ) -> list[_Move]:
+        """Take from the weakest claim first, and a job's members last, because they lose their round.
+
+        A donor loses nothing by a client for which it gets one of `replacements` that has not failed in it.
+        """
         donors = {job_id: item for job_id, item in self._claimants.items() if item is not receiver}
         candidates: dict[str, list[InvitedClient]] = {}
         silent_moves, failed_moves = list[_Move](), list[_Move]()
@@ -337,23 +366,31 @@ class ClientAllocator:
             candidates[job_id] = []
             for client in (item for item in donor.list_present_clients(now) if receiver.can_use(item.report)):
                 is_silent = client.client_id in donor.silent_ids
-                if client.client_id in receiver.failed_ids and (is_silent or donor.is_blocked):
-                    failed_moves.append((donor, client))
+                if client.client_id in receiver.failure_times and (is_silent or donor.is_blocked):
+                    failed_moves.append(_Move(donor, client))
                 elif is_silent:
-                    silent_moves.append((donor, client))
+                    silent_moves.append(_Move(donor, client))
                 else:
                     candidates[job_id].append(client)
             candidates[job_id].sort(
                 key=lambda item: (
-                    item.client_id not in receiver.failed_ids,
+                    item.client_id not in receiver.failure_times,
                     not item.was_assigned,
                     item.reported_at,
                 )
             )
-        counts = {job_id: donor.supply_count for job_id, donor in donors.items()}
         # A client that is silent in its job costs that job nothing, but is tried only for a minimum.
         missing_count = max(receiver.demand.min_count - receiver.client_count, 0)
         moves = silent_moves[:missing_count]
+        for replacement in replacements:
+            for job_id, donor in donors.items():
+                clients = candidates[job_id]
+                is_untried = bool(clients) and clients[-1].client_id not in receiver.failure_times
+                is_useful = replacement.client_id not in donor.failure_times
+                if is_untried and is_useful and donor.can_use(replacement.report):
+                    moves.append(_Move(donor, clients.pop(), replacement))
+                    break
+        counts = {job_id: donor.supply_count for job_id, donor in donors.items()}
         for count in range(receiver.client_count + len(moves) + 1, receiver.demand.cohort_size + 1):
             has_hysteresis = count > receiver.demand.min_count
             ranks = [
@@ -365,7 +402,7 @@ class ClientAllocator:
                 break
             _, job_id = max(ranks)
             counts[job_id] -= 1
-            moves.append((donors[job_id], candidates[job_id].pop()))
+            moves.append(_Move(donors[job_id], candidates[job_id].pop()))
         return moves + failed_moves[: max(missing_count - len(moves), 0)]
 
     def _find_holder(self, client_id: str) -> _Claimant | None:
