@@ -5,6 +5,8 @@ import subprocess
 import sys
 import threading
 
+import pytest
+
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -47,6 +49,32 @@ def test_process_exits_normally_during_an_abandoned_pytorch_call() -> None:
 def test_process_exits_normally_while_a_running_client_has_pytorch_calls() -> None:
     program = BUSY_TRAINER_PROGRAM + "thread.submit(multiply_matrices)"
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+
+
+# As a ctypes callback or a __del__ method does, the step discards the SystemExit of the exit handler.
+DISCARDING_TRAINER_PROGRAM = """
+import contextlib, threading, time, types
+from fedlap.client.compute.trainer_handle import TrainerHandle
+from fedlap.client.compute.worker_thread import WorkerThread
+def train_step():
+    print("step", flush=True)
+    with contextlib.suppress(SystemExit):
+        step_event.set()
+        while True:
+            time.sleep(0.01)
+def run_steps():
+    while True:
+        handle.train_step()
+step_event, handle = threading.Event(), TrainerHandle(types.SimpleNamespace(train_step=train_step))
+WorkerThread("trainer").submit(run_steps)
+step_event.wait()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handler raises SystemExit only once")
+def test_no_step_starts_after_a_call_has_discarded_the_exit() -> None:
+    command = [sys.executable, "-c", DISCARDING_TRAINER_PROGRAM]
+    assert subprocess.check_output(command, text=True, timeout=120) == "step\n"
 
 
 async def test_event_loop_runs_while_a_cancelled_client_waits_for_its_step(job: TinyJob) -> None:

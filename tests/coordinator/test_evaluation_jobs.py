@@ -16,6 +16,7 @@ from fedlap.codec.floats import convert_to_float32
 from fedlap.operations import evaluate_on_clients
 from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.operations.job_control import evaluations
+from fedlap.operations.job_control.jobs import submit_job_file, validate_evaluation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
@@ -153,6 +154,27 @@ async def test_an_evaluation_has_the_candidates_max_length_unless_it_sets_anothe
             )
             status = await operator.get_job(json.loads(result.stdout)[0]["job_id"])
             assert (status.phase, status.spec.max_length) == ("finished", expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only eval --federated inherits them")
+async def test_an_evaluation_s_job_file_has_the_candidates_settings_unless_it_sets_others(tmp_path):
+    class PeriodTrainer(TinyTrainer):
+        def select_periods(self, periods):
+            pass
+
+    policy, path = PrivacyPolicy(min_sum_size=2, budget_period="month"), tmp_path / "evaluation.toml"
+    spec = replace(SPEC, periods=("2025-02",), privacy_epsilon=4.0, upload_bits=16, max_length=32)
+    header = 'kind = "evaluation"\nbaseline = "first@0"\ncandidate = "first@3"\nclients_per_round = 2\n'
+    async with run_fleet(tmp_path, ["de", "de"], spec, PeriodTrainer, policy=policy) as operator:
+        for line, expected in (
+            ('periods = ["2025-03"]', (("2025-03",), 32)),
+            ("max_length = 64", (("2025-02",), 64)),
+        ):
+            path.write_text(header + line)
+            for job in (await validate_evaluation(operator, path), await submit_job_file(operator, path)):
+                assert (job.spec.periods, job.spec.max_length) == expected
+            await wait_for_phase(operator, job.job_id, "finished")
+        assert (await run_command(tmp_path, "job", "validate", path)).exit_code == 0
 
 
 async def test_a_group_without_enough_clients_is_cancelled_after_the_timeout(tmp_path, monkeypatch):
