@@ -5,8 +5,6 @@ import subprocess
 import sys
 import threading
 
-import pytest
-
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -71,7 +69,6 @@ step_event.wait()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handler raises SystemExit only once")
 def test_no_step_starts_after_a_call_has_discarded_the_exit() -> None:
     command = [sys.executable, "-c", DISCARDING_TRAINER_PROGRAM]
     assert subprocess.check_output(command, text=True, timeout=120) == "step\n"

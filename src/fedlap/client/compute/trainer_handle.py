@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from fedlap.client.compute.worker_thread import raise_if_exiting
 from fedlap.client.trainer import CallCancelledError, Trainer
 
 # Trainer permits these during other calls, so a late one changes nothing.
@@ -37,6 +38,7 @@ class TrainerHandle:
             self.is_closed = True
 
     def require_open_handle(self) -> None:
+        raise_if_exiting()
         if self.is_closed:
             raise CallCancelledError
 

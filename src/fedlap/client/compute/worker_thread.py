@@ -37,6 +37,12 @@ def _end_abandoned_calls() -> None:
         thread.join(deadline - time.monotonic())
 
 
+def raise_if_exiting() -> None:
+    """Repeat the exit handler's SystemExit, which a ctypes callback or a __del__ method discards."""
+    if _exit_event.is_set():
+        raise SystemExit
+
+
 def _run_call(future: Future[ResultT], function: Callable[[], ResultT]) -> None:
     if future.set_running_or_notify_cancel():
         try:
