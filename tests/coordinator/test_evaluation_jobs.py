@@ -156,7 +156,6 @@ async def test_an_evaluation_has_the_candidates_max_length_unless_it_sets_anothe
             assert (status.phase, status.spec.max_length) == ("finished", expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only eval --federated inherits them")
 async def test_an_evaluation_s_job_file_has_the_candidates_settings_unless_it_sets_others(tmp_path):
     class PeriodTrainer(TinyTrainer):
         def select_periods(self, periods):

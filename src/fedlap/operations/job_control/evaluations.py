@@ -16,6 +16,7 @@ from fedlap.operations.job_control.jobs import (
     ReportProgress,
     ignore_progress,
     resolve_version,
+    select_inherited_keys,
 )
 from fedlap.operations.job_control.origin_template import CompileTemplate, compile_missing_template
 from fedlap.operations.operator_client import OperatorClient
@@ -67,11 +68,10 @@ async def evaluate_on_clients(
     for name, reference in references.items():
         status, version = await resolve_version(client, reference)
         references[name] = f"{status.job_id}@{version}"
-    policy = (await client.get_policy()).policy
+    policy = await client.get_policy()
     keys = {
         "clients_per_round": DEFAULT_CLIENT_COUNT,
-        "periods": status.spec.periods if policy.budget_period else (),
-        "max_length": status.spec.max_length,
+        **select_inherited_keys(status.spec, policy),
         **settings,
         **references,
         "kind": "evaluation",
@@ -81,7 +81,7 @@ async def evaluate_on_clients(
         spec = msgspec.convert(keys, WrittenJobSpec).get_spec()
     except msgspec.ValidationError as error:
         raise InvalidInputError(explain_error(error, WrittenJobSpec)) from error
-    specs, skipped_groups = await _plan_groups(client, spec, by, policy.min_sum_size)
+    specs, skipped_groups = await _plan_groups(client, spec, by, policy.policy.min_sum_size)
     table = await compile_missing_template(client, status.job_id, compile_template)
     batch_id, job_ids = secrets.token_hex(8), {value: f"job-{secrets.token_hex(4)}" for value in specs}
     submissions, unended_ids = list[asyncio.Task[None]](), list[str]()

@@ -27,11 +27,11 @@ class _JobFile(WrittenJobSpec, frozen=True, kw_only=True):
     """The value "custom" skips the checks for the shipped trainer, as does a model without config.json."""
 
 
-def load_job_file(path: Path) -> tuple[JobSpec, str | None]:
+def load_job_file(path: Path, **inherited_keys: object) -> tuple[JobSpec, str | None]:
     """Return the specification and the model: a hub name, or a directory relative to the file."""
     document = read_toml_file(path)
     defaults = {"rounds": 1} if document.get("kind") == "evaluation" else {}
-    job_file = convert_document(defaults | document, _JobFile, path)
+    job_file = convert_document(defaults | inherited_keys | document, _JobFile, path)
     if job_file.kind == "evaluation" and job_file.model:
         raise InvalidInputError(f"{path}: an evaluation has baseline and candidate in place of model")
     try:

@@ -28,7 +28,7 @@ from fedlap.operations.job_control.origin_template import CompileTemplate, compi
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
-from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import (
@@ -107,6 +107,12 @@ async def get_cluster_policy(
         return None  # The cluster has no key holders.
 
 
+def select_inherited_keys(candidate: JobSpec, policy: PolicyReply | None) -> dict[str, object]:
+    """Return the keys that an evaluation takes from its candidate's job, unless it sets them."""
+    has_budget_period = policy is not None and policy.policy.budget_period
+    return {"periods": candidate.periods if has_budget_period else (), "max_length": candidate.max_length}
+
+
 async def validate_continuation(
     client: OperatorClient, path: Path, origin: str, *, compile_template: CompileTemplate | None = None
 ) -> JobDescriptor:
@@ -120,6 +126,16 @@ async def validate_evaluation(
 ) -> JobDescriptor:
     """Return the evaluation job in `path` as it would run."""
     return await _check_job_file(client, path, None, compile_template)
+
+
+async def _load_submitted_spec(client: OperatorClient, path: Path) -> JobSpec:
+    spec, _ = load_job_file(path)
+    if not spec.candidate:
+        return spec
+    status, _ = await resolve_version(client, spec.candidate)
+    return load_job_file(path, **select_inherited_keys(status.spec, await get_cluster_policy(client, None)))[
+        0
+    ]
 
 
 async def _compile_source_template(
@@ -143,9 +159,8 @@ async def _check_job_file(
     compile_template: CompileTemplate | None,
 ) -> JobDescriptor:
     table = await _compile_source_template(client, path, origin, compile_template)
-    submission = JobSubmission(
-        f"job-{secrets.token_hex(8)}", load_job_file(path)[0], origin=origin, compiled_template=table
-    )
+    spec = await _load_submitted_spec(client, path)
+    submission = JobSubmission(f"job-{secrets.token_hex(8)}", spec, origin=origin, compiled_template=table)
     check = await client.check_submission(submission)
     assert check.descriptor is not None
     return replace(check.descriptor, job_id=UNSUBMITTED_JOB_ID)
@@ -176,6 +191,7 @@ async def submit_job_file(
     if origin is not None or spec.kind == "evaluation":
         reference = None if origin is None else VersionReference(*parse_version_reference(origin))
         table = await _compile_source_template(client, path, reference, compile_template)
+        spec = await _load_submitted_spec(client, path)
         return await client.submit_job(
             JobSubmission(
                 job_id, spec, None, reference, idempotency_key, after_job_id, compiled_template=table
