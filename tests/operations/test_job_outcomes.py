@@ -14,7 +14,8 @@ from fedlap import operations
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.operator_messages import JobStatus, JobSubmission, VersionReference
+from fedlap.protocol.layout import FROZEN_FILE_NAME, Asset
+from fedlap.protocol.operator_messages import ImportedModel, JobStatus, JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
 from tests.revocations.test_list import SERVERS, run_nodes
@@ -114,6 +115,33 @@ async def test_one_key_creates_one_job(tmp_path):
                 await submit_job("invalid", key)
         assert len((await operator.list_jobs()).jobs) == 1
         assert (await submit_job("next", "February")).job_id != job_id
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="the derived assets are compared")
+async def test_a_repetition_after_an_upgrade_may_have_other_derived_assets_but_no_other_weights(
+    tmp_path, monkeypatch
+):
+    blobs = BlobStore(tmp_path / "model", is_durable=False)
+    model = create_tiny_model(blobs)
+
+    async with run_servers(tmp_path / "cluster") as operator:
+
+        def submit_job(tokenizer=b"first", frozen_tensors=b"first", block_digests=model.block_digests):
+            files = {"tokenizer.json": tokenizer, FROZEN_FILE_NAME: frozen_tensors}
+            assets = tuple(Asset(name, blobs.write_blob(data), len(data)) for name, data in files.items())
+            imported_model = ImportedModel(replace(model.layout, assets=assets), block_digests)
+            return operator.submit_job(
+                JobSubmission("job", SPEC, imported_model, None, "key"), blobs.get_path
+            )
+
+        job_id = (await submit_job()).job_id
+        with pytest.raises(ConflictError):
+            await submit_job(tokenizer=b"edited")
+        monkeypatch.setattr("importlib.metadata.version", lambda name: "99.0.0")
+        assert (await submit_job(tokenizer=b"rewritten")).job_id == job_id
+        for change in ({"frozen_tensors": b"other"}, {"block_digests": model.block_digests[::-1]}):
+            with pytest.raises(ConflictError):
+                await submit_job(**change)
 
 
 async def test_the_repetition_of_a_job_that_a_restore_dropped_has_its_account_and_a_new_id(tmp_path):
