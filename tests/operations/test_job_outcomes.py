@@ -117,7 +117,6 @@ async def test_one_key_creates_one_job(tmp_path):
         assert (await submit_job("next", "February")).job_id != job_id
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="the derived assets are compared")
 async def test_a_repetition_after_an_upgrade_may_have_other_derived_assets_but_no_other_weights(
     tmp_path, monkeypatch
 ):

@@ -5,6 +5,7 @@ import math
 import secrets
 import time
 from dataclasses import dataclass
+from importlib import metadata
 
 import numpy as np
 from msgspec.structs import replace
@@ -38,7 +39,7 @@ from fedlap.protocol.accountability import Actor
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedlap.protocol.job import JobDescriptor, create_descriptor
-from fedlap.protocol.layout import TABLE_FILE_NAME, Asset
+from fedlap.protocol.layout import FROZEN_FILE_NAME, TABLE_FILE_NAME, Asset
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, VersionReference, list_blob_sizes
@@ -60,6 +61,21 @@ class _CheckedJob:
         comparison, blocks = self.descriptor.comparison, self.model.layout.blocks
         pairs = zip(comparison.baseline_blocks if comparison else (), blocks, strict=False)
         return dict(list_blob_sizes(self.model)) | {digest: block.size_bytes for digest, block in pairs}
+
+
+def _is_same_model(model: ImportedModel, recorded: ImportedModel, recorded_release: str) -> bool:
+    """Compare the blobs. The layout's sensitivities are measured at each import, and vary with the processor.
+
+    Another release may derive other tokenizer files from one checkpoint, so then only the weights count.
+    """
+
+    def list_blobs(item: ImportedModel) -> list[tuple[str, int]]:
+        if recorded_release == metadata.version("fedlap"):
+            return list_blob_sizes(item)
+        assets = tuple(asset for asset in item.layout.assets if asset.file_name == FROZEN_FILE_NAME)
+        return list_blob_sizes(replace(item, layout=replace(item.layout, assets=assets)))
+
+    return list_blobs(model) == list_blobs(recorded)
 
 
 def _derive_account(store: StateStore, idempotency_key: str) -> str:
@@ -185,8 +201,7 @@ class Submission:
             return False
         recorded = await self._blobs.load_descriptor(existing)
         manifest = decode_message(await self._blobs.read_blob(existing.manifest_digests[0]), Manifest)
-        # The layout's sensitivities are measured at each import, and vary with the processor.
-        recorded_blobs = list_blob_sizes(ImportedModel(recorded.layout, manifest.blocks))
+        recorded_model = ImportedModel(recorded.layout, manifest.blocks)
         origin, (origin_id, _, version) = message.origin, (recorded.origin or "").partition("@")
         after_jobs = state.list_unended_jobs(filter(None, [message.after_job_id]))
         if (
@@ -195,7 +210,10 @@ class Submission:
             # Releases until 0.5.0 recorded only awaited_job_ids.
             or existing.after_job_id not in (None, message.after_job_id)
             or any(job.job_id not in existing.awaited_job_ids for job in after_jobs)
-            or (message.model is not None and list_blob_sizes(message.model) != recorded_blobs)
+            or (
+                message.model is not None
+                and not _is_same_model(message.model, recorded_model, existing.release)
+            )
             or recorded.spec != create_descriptor(message.job_id, message.spec, recorded.layout).spec
         ):
             if message.idempotency_key is None:
@@ -269,6 +287,7 @@ class Submission:
                 spec=descriptor.spec,
                 submitted_unix_seconds=time.time(),
                 submitter=actor.subject,
+                release=metadata.version("fedlap"),
                 has_imported_model=descriptor.origin is None,
                 awaited_job_ids=awaited_ids,
                 after_job_id=self._message.after_job_id,

@@ -73,6 +73,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     submitted_unix_seconds: float
     submitter: str | None = None
     """The subject of the submission's token. Format 1 did not record it."""
+    release: str = ""
+    """That of the leader at the submission. Releases until 0.5.0 did not record it."""
     started_unix_seconds: float | None = None
     """When the job left the queue. Format 1 did not record it."""
     has_imported_model: bool = False
