@@ -9,9 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from fedlap.coordinator.diagnosis import diagnose_cluster
 from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.runtime.config import load_node_config
+from fedlap.runtime.retry import Backoff
 from tests.coordinator.fleet import run_clients, run_servers, run_tasks, wait_for_phase, wait_for_status
 from tests.coordinator.test_masked_rounds import create_spec, create_trainers
 from tests.support.cluster import wait_until
@@ -97,16 +99,26 @@ async def test_job_waits_for_a_lost_cost_ledger_and_continues_with_its_copy(tmp_
             await wait_for_status(operator, "tiny", lambda item: item.latest_version > status.latest_version)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the key holder's log names the lost blob")
-async def test_job_status_names_a_lost_cost_ledger(tmp_path, caplog):
+async def test_status_names_a_lost_cost_ledger_and_the_key_holder_retries_ever_later(tmp_path, monkeypatch):
+    delays = []
+
+    class RecordingBackoff(Backoff):
+        async def sleep(self):
+            delays.append(self.compute_delay())
+            await asyncio.sleep(delays[-1])
+
+    monkeypatch.setattr("fedlap.key_holder.server.Backoff", RecordingBackoff)
     async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
         ledger_path = get_ledger_path(blob_path.parent)
         ledger_path.write_bytes(b"damaged")
-        async with run_tasks([run_key_holder(node_directory)]):
-            await wait_until(lambda: f"intact copy of blob {ledger_path.name}" in caplog.text)
-            status = await wait_for_status(
-                operator,
-                "tiny",
-                lambda item: "key-holder-1 is" in (item.reason or "") or "blob" in (item.reason or ""),
+
+        async def is_reported():
+            problems = diagnose_cluster(await operator.get_node_statuses()).problems
+            return any(
+                item.node_id == "key-holder-1" and ledger_path.name in item.message for item in problems
             )
-    assert ledger_path.name in status.reason
+
+        async with run_tasks([run_key_holder(node_directory)]):
+            await wait_for_status(operator, "tiny", lambda item: ledger_path.name in (item.reason or ""))
+            await wait_until(is_reported)
+            await wait_until(lambda: delays[-1] >= 5)

@@ -74,6 +74,7 @@ def replace_environment(network, seed):
     replacements = create_entropy_replacements(seed) | {
         "time.time": get_unix_time,
         "time.monotonic": loop.time,
+        "time.process_time": lambda: 0.0,
         "time.thread_time": lambda: 0.0,
         "psutil.cpu_percent": lambda: 0.0,
         "shutil.disk_usage": lambda path: SimpleNamespace(total=2**40, used=0, free=2**40),

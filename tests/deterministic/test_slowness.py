@@ -325,7 +325,6 @@ def test_aggregators_follow_a_leader_whose_address_their_settings_lack(aggregato
     check_schedule(run_schedule, Settings(rounds=40, train_seconds=2.0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing measures the time of the masks' sums")
 def test_key_holder_that_unmasks_slowly_gives_up_its_role(monkeypatch):
     read_sums, caches, results = RoundCache.read_sums, [], []
 
@@ -346,3 +345,24 @@ def test_key_holder_that_unmasks_slowly_gives_up_its_role(monkeypatch):
     run_simulation(run_schedule, 0, MASKED_ROUNDS)
     assert len(caches) >= 20
     assert results == [True]
+
+
+def test_equally_slow_key_holders_hand_over_once_each_and_appear_in_the_status(monkeypatch):
+    read_sums, caches, results = RoundCache.read_sums, set(), []
+
+    async def read_sums_slowly(cache, *arguments):
+        caches.add(cache)
+        await asyncio.sleep(1.0)
+        return await read_sums(cache, *arguments)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        monkeypatch.setattr(RoundCache, "read_sums", read_sums_slowly)
+        await wait_for_more_versions(cluster, 25, 300.0)
+        results.extend((await cluster.diagnose()).problems)
+
+    run_simulation(run_schedule, 0, MASKED_ROUNDS)
+    assert 2 <= len(caches) <= 4
+    assert {problem.code for problem in results} == {"processor_starved"}
+    assert sum("slows the rounds" in problem.message for problem in results) == 1

@@ -36,8 +36,9 @@ class KeyHolderMonitor:
 
     async def probe_nodes(self) -> tuple[ReplicaReport, ...]:
         reports = await self._client.get_reports(_PROBE_TIMEOUT_SECONDS)
-        self._available.set(any(report.replica and report.replica.role == "leader" for report in reports))
-        if not any(report.replica for report in reports):
+        replicas = [report.replica for report in reports if report.replica]
+        self._available.set(any(replica.role == "leader" and not replica.load_error for replica in replicas))
+        if not replicas:
             self._unreachable_at = time.monotonic()
         for report in reports:
             self._reachable.labels(report.node_id).set(report.replica is not None)

@@ -26,6 +26,7 @@ from fedlap.key_holder.envelopes import EnvelopeChecker
 from fedlap.key_holder.ledger import CheckedEnvelope
 from fedlap.key_holder.maintenance import compact_continuously, expire_continuously
 from fedlap.key_holder.mask_sums import Mask
+from fedlap.key_holder.processor_watch import ProcessorWatch
 from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import JobKeyRecord
@@ -104,6 +105,7 @@ class KeyHolderLeader:
         self._lock = CallerCheckingLock(verifier)
         self._check_lock = asyncio.Lock()
         self._pending_checks: list[_PendingCheck] = []
+        self.processor_watch = ProcessorWatch()
         self._checkers: dict[api.RoundReference, EnvelopeChecker] = {}
         self._violations: dict[str | None, str | None] = {}
         """By descriptor digest."""
@@ -347,9 +349,10 @@ class KeyHolderLeader:
         sum_count = MaskedScheme(descriptor, digest).count_sums(descriptor.count_parameters(number))
         if not request.start < request.stop <= min(sum_count, request.start + api.MAX_MASK_SUM_COUNT):
             raise InvalidInputError(f"[{request.start}, {request.stop}) is not a range of {sum_count} sums")
-        return await self._cache.read_sums(
-            job, released.masks, released.released_count, request.start, request.stop
-        )
+        with self.processor_watch.measure_sums(request.round):
+            return await self._cache.read_sums(
+                job, released.masks, released.released_count, request.start, request.stop
+            )
 
     def _get_enrolments(self) -> api.EnrolledCount:
         """The count reaches the leader in its directory or through record_enrolled_count."""

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
@@ -29,21 +31,23 @@ from fedlap.protocol.accountability import (
     AuditLogPage,
     AuditPageRequest,
 )
-from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.errors import FedlapError, InvalidInputError, UnavailableError
 from fedlap.protocol.issuer_messages import COUNTS_PATH, IssuerCounts
 from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import (
     NODE_STATUS_PATH,
     CoordinatorStatus,
+    Resignation,
 )
 from fedlap.protocol.revocation_messages import COPY_PATH, RETURN_PATH, REVOCATIONS_PATH, Chunk, SavedCopy
 from fedlap.replication.blobs import ReplicaBlobs
-from fedlap.replication.leadership import Leadership
+from fedlap.replication.leadership import Leadership, LeadershipLostError
 from fedlap.replication.service import ReplicationService
-from fedlap.replication.terms import Terms
+from fedlap.replication.terms import RETRY_AFTER_SECONDS, Terms
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.link_probe import create_sample_route
 from fedlap.runtime.node import NodeContext, open_node
+from fedlap.runtime.retry import Backoff
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.server import serve_routes
 from fedlap.runtime.stop_hold import StopHolds
@@ -54,6 +58,9 @@ from fedlap.security.signing_keys import encode_raw_public_key, load_signing_key
 from fedlap.transport.server import create_response, get_identity, parse_index, read_message
 
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**20
+_MAX_LOAD_RETRY_SECONDS = 10.0
+# Equally starved key holders must not replace each other after every few rounds.
+_MIN_HANDOVER_INTERVAL_SECONDS = 3600.0
 
 logger = logging.getLogger(__name__)
 
@@ -110,6 +117,9 @@ class KeyHolder:
         self._executor = executor
         self._terms: Terms[KeyHolderLeader] = Terms(self._replication, node.config)
         self._state = KeyHolderState()
+        self._load_error: str | None = None
+        self._load_backoff = Backoff(max_seconds=_MAX_LOAD_RETRY_SECONDS)
+        self._handover_time = -math.inf
         self._stop_holds = StopHolds()
         self._verdicts = Counter(
             "fedlap_key_holder_verdicts", "Range checks by verdict.", ["verdict"], registry=node.metrics
@@ -170,21 +180,59 @@ class KeyHolder:
             lambda: leadership.followers.get_confirmed_time(len(self._node.config.coordinators) // 2),
             leadership.terms if len(self._node.config.coordinators) > 1 else (),
         )
-        await leader.store.start_term()
+        await self._load_state(leader, leadership)
         log = await self._revocations.load_log(leader.store.state.revocation_log)
         self._owner = KeyHolderRevocations(
             self._receiver, log, leadership, leader.record_revocations, leader.wait_for_changes
         )
         await self._owner.add_entries(())  # The list must apply to the first envelope.
         self._terms.set_leader(leader)
-        await run_until_first_exit(leader.run(), self._owner.run(), leadership.wait_until_lost())
+        await run_until_first_exit(
+            leader.run(),
+            self._owner.run(),
+            self._hand_over_if_starved(leader, leadership),
+            leadership.wait_until_lost(),
+        )
+
+    async def _load_state(self, leader: KeyHolderLeader, leadership: Leadership) -> None:
+        """Repeated failures delay the resignation, because the next term would probably fail too."""
+        try:
+            await leader.store.start_term()
+        except LeadershipLostError:
+            raise
+        except FedlapError as error:
+            self._load_error = str(error)
+            await run_until_first_exit(self._load_backoff.sleep(), leadership.wait_until_lost())
+            raise
+        self._load_error = None
+        self._load_backoff.reset()
+
+    def _get_load_error(self) -> str | None:
+        if self._replication.get_leader_url() not in (None, self._node.config.url):
+            self._load_error = None
+        return self._load_error
+
+    def _require_leader(self) -> KeyHolderLeader:
+        if error := self._get_load_error():
+            message = f"{self._node.config.node_id} cannot load its state: {error}"
+            raise UnavailableError(message, RETRY_AFTER_SECONDS)
+        return self._terms.require_leader()
+
+    async def _hand_over_if_starved(self, leader: KeyHolderLeader, leadership: Leadership) -> None:
+        if not self._node.config.other_coordinators:
+            await leadership.wait_until_lost()
+            return
+        await asyncio.sleep(max(self._handover_time + _MIN_HANDOVER_INTERVAL_SECONDS - time.monotonic(), 0))
+        shortage = await leader.processor_watch.wait_for_shortage()
+        self._handover_time = time.monotonic()
+        await leadership.resign(Resignation("processor_starved", shortage))
 
     async def _load_revocations(self) -> Log[str] | None:
         payload = self._replication.get_payload()
         return await self._revocations.load_log(decode_state(payload).revocation_log) if payload else None
 
     def _require_owner(self) -> KeyHolderRevocations:
-        self._terms.require_leader()
+        self._require_leader()
         assert self._owner is not None
         return self._owner
 
@@ -205,7 +253,7 @@ class KeyHolder:
 
     async def _get_audit_log(self, request: web.Request) -> web.Response:
         start = parse_index("start", request.query.get("start", "0"))
-        return create_response(await self._terms.require_leader().store.read_audit_page(start))
+        return create_response(await self._require_leader().store.read_audit_page(start))
 
     def _load_enrolments(self) -> api.EnrolledCount:
         config = load_node_config(self._node.config.directory)
@@ -231,7 +279,7 @@ class KeyHolder:
             message: object = await read_message(request, message_type, _MAX_REQUEST_SIZE_BYTES)
             current_caller.set(get_identity(request))
             # A caller that disconnects must not cancel a write, which would end the term.
-            task = asyncio.ensure_future(method(self._terms.require_leader(), message))
+            task = asyncio.ensure_future(method(self._require_leader(), message))
             task.add_done_callback(lambda _: task.cancelled() or task.exception())
             reply = await asyncio.shield(task)
             if isinstance(reply, np.ndarray):
@@ -245,5 +293,12 @@ class KeyHolder:
         return web.post(path, handle_request, roles=roles)
 
     async def _get_node_status(self, request: web.Request) -> web.Response:
-        replica = replace(self._replication.get_status(), sites=self._node.config.replica_sites)
+        replica = replace(
+            self._replication.get_status(),
+            sites=self._node.config.replica_sites,
+            load_error=self._get_load_error(),
+            processor_shortage=leader.processor_watch.find_shortage()
+            if (leader := self._terms.leader)
+            else None,
+        )
         return create_response(CoordinatorStatus(replica=replica))

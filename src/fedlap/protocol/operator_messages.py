@@ -316,6 +316,7 @@ class Resignation(msgspec.Struct, frozen=True):
         "handover_requested",
         "grant_refused",
         "clock_skewed",
+        "processor_starved",
     ]
     message: str
     age_seconds: float = 0.0
@@ -360,6 +361,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Replicas that count in no majority, according to this replica's record."""
     is_exclusion_complete: bool = False
     """The other replicas can recover without those."""
+    load_error: str | None = None
+    """Why the latest term of a key holder could not load its state, unless another has led since."""
+    processor_shortage: str | None = None
+    """Reported by the key holders' leader only, while it lacks processor time for the masks' sums."""
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):

@@ -64,8 +64,11 @@ class LeaderFinder:
                 if progress != get_progress():
                     progress, deadline = get_progress(), time.monotonic() + retry_seconds
                 if time.monotonic() >= deadline:
+                    cause = errors.get(
+                        named_url or url, error
+                    )  # A redirect does not say why the leader fails.
                     raise UnavailableError(
-                        f"no {self._name} answered within {retry_seconds:g} s (last error: {error}); "
+                        f"no {self._name} answered within {retry_seconds:g} s (last error: {cause}); "
                         "see `fedlap cluster status`"
                     ) from error
                 await backoff.sleep()

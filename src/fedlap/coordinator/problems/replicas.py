@@ -31,6 +31,7 @@ _SPACE_FIX = "Free space on that node's disk, or enlarge it; see docs/runbook.md
 _RESIGNATION_FIXES = {
     "grant_refused": GRANT_FIX,
     "clock_skewed": "Correct that node's clock, and restart it.",
+    "processor_starved": "Check the load of that node's host, and its CPU limit.",
     "disk_stalled": "Check that node's disk and kernel log. Replace the node if the disk does not recover.",
     "disk_failed": f"{_SPACE_FIX} For any other error, check its kernel log.",
     "unreachable_from_followers": "Check that the other replicas can connect to its replication port.",
@@ -134,6 +135,12 @@ def _find_progress_problems(
     elif replica.disk_error:
         message = f"{node_id} cannot write to its disk, or read from it: {replica.disk_error}."
         yield Problem("disk_failed", node_id, message, _RESIGNATION_FIXES["disk_failed"])
+    elif replica.load_error:
+        message = f"{node_id} cannot load its state, so it serves no job: {replica.load_error}."
+        yield Problem("state_unreadable", node_id, message, "Follow docs/runbook.md#a-disk-is-corrupt.")
+    elif replica.processor_shortage:
+        message = f"{node_id} slows the rounds: {replica.processor_shortage}."
+        yield Problem("processor_starved", node_id, message, _RESIGNATION_FIXES["processor_starved"])
     elif (cause := replica.resignation) is not None:
         message = f"{node_id} gave up the leadership {cause.age_seconds:.0f} s ago, because {cause.message}."
         yield Problem(cause.code, node_id, message, _RESIGNATION_FIXES[cause.code])

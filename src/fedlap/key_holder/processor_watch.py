@@ -1,0 +1,72 @@
+"""Detects a leader whose host gives it too little processor time for the masks' sums.
+
+The measure is the CPU time of the whole process while sums are awaited. It does not depend on the job's size,
+and a thread that waits for a lock or for the executor does not lower it, because another thread then runs.
+"""
+
+import contextlib
+import time
+from collections.abc import Hashable, Iterator
+from dataclasses import dataclass
+
+from fedlap.runtime.signals import ChangeSignal
+
+MIN_CORE_SHARE = 0.25
+_ROUND_COUNT = 3
+"""A pause of the process delays fewer consecutive rounds."""
+_MIN_WALL_SECONDS = 0.25
+
+
+@dataclass
+class _RoundTimes:
+    wall_seconds: float = 0.0
+    cpu_seconds: float = 0.0
+
+    @property
+    def is_starved(self) -> bool:
+        return (
+            self.wall_seconds >= _MIN_WALL_SECONDS and self.cpu_seconds < MIN_CORE_SHARE * self.wall_seconds
+        )
+
+
+class ProcessorWatch:
+    def __init__(self) -> None:
+        self._rounds: dict[Hashable, _RoundTimes] = {}
+        """The latest ones, oldest first."""
+        self._active_count = 0
+        self._wall_time = self._cpu_time = 0.0
+        self._changed = ChangeSignal()
+
+    @contextlib.contextmanager
+    def measure_sums(self, round_key: Hashable) -> Iterator[None]:
+        """Blocks may overlap. Their common time counts once, for the round of the first that ends."""
+        if not self._active_count:
+            self._wall_time, self._cpu_time = time.monotonic(), time.process_time()
+        self._active_count += 1
+        try:
+            yield
+        finally:
+            self._active_count -= 1
+            wall_time, cpu_time = time.monotonic(), time.process_time()
+            times = self._rounds.setdefault(round_key, _RoundTimes())
+            times.wall_seconds += wall_time - self._wall_time
+            times.cpu_seconds += cpu_time - self._cpu_time
+            self._wall_time, self._cpu_time = wall_time, cpu_time
+            self._rounds = dict(list(self._rounds.items())[-_ROUND_COUNT - 1 :])
+            self._changed.notify()
+
+    def find_shortage(self) -> str | None:
+        """Describe the shortage of the latest complete rounds. The last round may still be measured."""
+        rounds = list(self._rounds.values())[:-1]
+        if len(rounds) < _ROUND_COUNT or not all(times.is_starved for times in rounds):
+            return None
+        wall_seconds = sum(times.wall_seconds for times in rounds)
+        share = sum(times.cpu_seconds for times in rounds) / wall_seconds
+        return (
+            f"it got {share:.0%} of one core, and took {wall_seconds / _ROUND_COUNT:.1f} s to unmask a round"
+        )
+
+    async def wait_for_shortage(self) -> str:
+        while (shortage := self.find_shortage()) is None:
+            await self._changed.wait_for_change()
+        return shortage
