@@ -34,6 +34,9 @@ class LeaderClient:
     async def merge_entries(self, request):
         await self._holders.leader.merge_entries(request)
 
+    async def has_ledger_entry(self, entry):
+        return (await self._holders.leader.check_coverage(CoverageRequest("", (entry.digest,)))).is_covered
+
     async def merge_audit_page(self, page):
         await self._holders.leader.merge_audit_page(page)
 
@@ -49,8 +52,8 @@ def save_history(holders, directory, lineage_id="saved"):
     write_record(directory, Record(1, 1, (), holders.record.payload, lineage=Lineage(lineage_id)))
 
 
-async def merge_history(holders, directory):
-    return await key_holder_merge.merge_history(LeaderClient(holders), directory)
+async def merge_history(holders, directory, **options):
+    return await key_holder_merge.merge_history(LeaderClient(holders), directory, **options)
 
 
 async def run_round(holders, number, client_count=2):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedlap.aggregation.privacy.accounting import compute_job_cost
 from fedlap.key_holder import migration
 from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.ledger_messages import CoverageRequest
 from fedlap.protocol.log import IndexBlob
 from fedlap.replication.state_files import read_record
@@ -56,13 +57,13 @@ def compute_cost(round_count):
     return compute_job_cost(JOB, ((1, round_count),), round_count)
 
 
-async def merge_records(directory, records):
+async def merge_records(directory, records, **options):
     """Upgrade the first of `records`, merge all of them twice, and return the cost of client-0."""
     for index, record in enumerate(records):
         save_history(SimpleNamespace(record=record), directory / str(index))
     async with run_key_holders(POLICY, records[0].copy(), job_id="current") as holders:
         for index in 2 * list(range(len(records))):
-            await merge_history(holders, directory / str(index))
+            await merge_history(holders, directory / str(index), **options)
         return (await holders.get_client_costs())["client-0"]
 
 
@@ -127,13 +128,31 @@ async def test_job_that_has_ended_only_in_the_later_directory_of_format_3_counts
 
 async def test_different_archives_of_format_2_count_as_branches(tmp_path):
     records = [await create_record([({"client-0": cost},)]) for cost in (1.0, 3.0)]
-    assert await merge_records(tmp_path, records) == 4.0
+    assert await merge_records(tmp_path, records, is_same_history=True) == 4.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two archives have the same bytes")
-async def test_branches_of_format_2_that_ended_with_equal_costs_count_in_both(tmp_path):
-    records = [await create_record([({"client-0": 1.0},)]) for _ in range(2)]
-    assert await merge_records(tmp_path, records) == 2.0
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_branches_of_format_2_that_ended_with_equal_costs_count_in_both(tmp_path, is_upgraded):
+    record = await create_record([({"client-0": 1.0},)])
+    async with run_key_holders(POLICY, record.copy(), job_id="other") as other:
+        save_history(other if is_upgraded else SimpleNamespace(record=record), tmp_path)
+    async with run_key_holders(POLICY, record, job_id="current") as holders:
+        with pytest.raises(ConflictError, match=r"same costs for job, .* --same-history.* --other-history"):
+            await merge_history(holders, tmp_path)
+        for options, expected_cost in [
+            ({"is_same_history": True}, 1.0),
+            ({"other_history_name": "second"}, 2.0),
+            ({"other_history_name": "second"}, 2.0),
+            ({"other_history_name": "third"}, 3.0),
+        ]:
+            await merge_history(holders, tmp_path, **options)
+            assert await holders.get_client_costs() == {"client-0": expected_cost}
+
+
+async def test_ended_job_of_format_2_without_costs_needs_no_option(tmp_path):
+    save_history(SimpleNamespace(record=(record := await create_record([({},)]))), tmp_path)
+    async with run_key_holders(POLICY, record, job_id="current") as holders:
+        assert await merge_history(holders, tmp_path) == (1, 0)
 
 
 @pytest.mark.parametrize("release", ["0_3_0", "0_4_0"])

@@ -1,6 +1,7 @@
 """The key holders' directory records their revocations, however they were made."""
 
 import contextlib
+from types import SimpleNamespace
 
 import pytest
 from typer.testing import CliRunner
@@ -15,7 +16,7 @@ from fedlap.operations.enrolment.enrolment_registry import (
     record_revocation,
 )
 from fedlap.operations.operator_client import OperatorClient, open_operator_client
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import ConflictError, UnavailableError
 from fedlap.protocol.log import LogLoader
 from fedlap.runtime.config import load_node_config
 from fedlap.security.files import load_node_credentials
@@ -25,6 +26,7 @@ from fedlap.transport.config import load_access_profile
 from tests.key_holder.service import run_key_holders
 from tests.key_holder.test_budgets import POLICY, SETTINGS
 from tests.key_holder.test_merge import save_history
+from tests.key_holder.test_migration import create_record
 from tests.support.cluster import provision_cluster
 
 
@@ -100,6 +102,18 @@ def test_revocation_is_not_recorded_in_a_cluster_directory(tmp_path):
     provision_cluster(tmp_path, 1, 1)
     record_revocation(tmp_path, "subject:stolen")
     assert not (tmp_path / "enrolled.sqlite").exists()
+
+
+async def test_merge_asks_whether_equal_costs_of_0_3_0_are_one_run(deployment, tmp_path):
+    save_history(SimpleNamespace(record=await create_record([({"client-0": 1.0},)])), tmp_path / "former")
+    arguments = "merge", str(tmp_path / "former")
+    await deployment.run_command(*arguments)
+    with pytest.raises(ConflictError, match="--same-history"):
+        await deployment.run_command(*arguments)
+    for options, merge_count in ((["--same-history"], 1), (["--other-history", "site-b"], 2)):
+        assert "costs of 1 job" in await deployment.run_command(*arguments, *options)
+        async with open_operator_client(deployment.directory / "key-holders/operator.toml") as operator:
+            assert len(await operator.read_audit_log()) == merge_count
 
 
 async def test_merge_accepts_a_revocation_of_a_whole_token_from_0_3_0(

@@ -267,6 +267,15 @@ def merge_history(
     data_directory: Annotated[
         Path, typer.Argument(help="A key holder's data directory that is no longer in use.")
     ],
+    is_same_history: Annotated[
+        bool, typer.Option("--same-history", help="Count a job of release 0.3.0 once if its costs are known.")
+    ] = False,
+    other_history_name: Annotated[
+        str | None,
+        typer.Option(
+            "--other-history", metavar="NAME", help="Count the jobs of release 0.3.0 again, once per NAME."
+        ),
+    ] = None,
     directory: DirectoryOption = _DEFAULT_DIRECTORY,
 ) -> None:
     """Add the costs and revocations of another history, such as that of a start without the volumes."""
@@ -275,6 +284,8 @@ def merge_history(
     from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
     from fedlap.operations.custody import key_holder_merge
 
+    if is_same_history and other_history_name is not None:
+        raise typer.BadParameter("give either --same-history or --other-history")
     profile_path = directory / OPERATOR_PROFILE_NAME
     if profile_path.exists() and (
         subject := asyncio.run(key_holder_merge.replace_revoked_operator(directory, data_directory))
@@ -282,7 +293,13 @@ def merge_history(
         report_replaced_operator(profile_path, subject)
     job_count, revocation_count = run_operator_call(
         profile_path,
-        lambda client: key_holder_merge.merge_history(client, data_directory, directory),
+        lambda client: key_holder_merge.merge_history(
+            client,
+            data_directory,
+            directory,
+            is_same_history=is_same_history,
+            other_history_name=other_history_name,
+        ),
         _DIRECTORY_HINT,
     )
     _synchronise_registry(directory)

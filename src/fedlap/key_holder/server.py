@@ -78,7 +78,11 @@ ENDPOINTS: dict[str, tuple[type, _Method, Collection[Role]]] = {
     api.CHECK_PATH: (api.CheckRequest, KeyHolderLeader.check_updates, ["aggregator"]),
     api.ENROLLED_COUNT_PATH: (api.EnrolledCount, KeyHolderLeader.record_enrolled_count, ["operator"]),
     COUNTS_PATH: (IssuerCounts, KeyHolderLeader.record_issuer_counts, ["issuer"]),
-    ledger_api.COVERAGE_PATH: (ledger_api.CoverageRequest, KeyHolderLeader.check_coverage, ["coordinator"]),
+    ledger_api.COVERAGE_PATH: (
+        ledger_api.CoverageRequest,
+        KeyHolderLeader.check_coverage,
+        ["coordinator", "operator"],
+    ),
     ledger_api.JOB_RECORDS_PATH: (NoneType, KeyHolderLeader.list_jobs, ["coordinator"]),
     ledger_api.CHARGES_PATH: (ledger_api.ChargeChunk, KeyHolderLeader.stage_charges, ["operator"]),
     ledger_api.MERGE_PATH: (ledger_api.MergeRequest, KeyHolderLeader.merge_entries, ["operator"]),

@@ -201,6 +201,14 @@ class OperatorClient:
         )
         return reply.digest
 
+    async def has_ledger_entry(self, entry: ledger_api.LedgerEntry) -> bool:
+        """Compare only the digest. The profile must be that of the key holders."""
+        request = ledger_api.CoverageRequest(entry.account, (entry.digest,))
+        reply: ledger_api.Coverage = await self._call_leader(
+            "POST", ledger_api.COVERAGE_PATH, request, ledger_api.Coverage
+        )
+        return reply.is_covered
+
     async def merge_entries(self, request: ledger_api.MergeRequest) -> None:
         """The profile must be that of the key holders. They answer once they have sorted all charges."""
         await self._run_on_leader(

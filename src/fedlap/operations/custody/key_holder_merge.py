@@ -9,6 +9,9 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
+import numpy as np
+from msgspec.structs import replace
+
 from fedlap.key_holder.budgets import Budgets
 from fedlap.key_holder.cost_ledger import EntryBatch, LedgerReader, create_batch
 from fedlap.key_holder.migration import convert_costs
@@ -18,13 +21,20 @@ from fedlap.operations.enrolment.enrolment_registry import record_revocation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.accountability import AuditEntry
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
-from fedlap.protocol.ledger_messages import MAX_MERGE_ENTRY_COUNT, MergeRequest
+from fedlap.protocol.ledger_messages import (
+    MAX_MERGE_ENTRY_COUNT,
+    LedgerEntry,
+    MergeRequest,
+    compute_entry_digest,
+)
 from fedlap.protocol.log import LogLoader
 from fedlap.replication.messages import Record
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record
 from fedlap.runtime.audit_log import create_page
 from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
+
+_NONCE_LENGTH = 16
 
 logger = logging.getLogger(__name__)
 
@@ -68,11 +78,20 @@ async def _read_history(data_directory: Path) -> tuple[Record, KeyHolderState, l
 
 
 async def merge_history(
-    client: OperatorClient, data_directory: Path, registry_directory: Path | None = None
+    client: OperatorClient,
+    data_directory: Path,
+    registry_directory: Path | None = None,
+    *,
+    is_same_history: bool = False,
+    other_history_name: str | None = None,
 ) -> tuple[int, int]:
     """Return the counts of used jobs and of revocations in `data_directory`. A repetition adds nothing.
 
     The key holders' directory `registry_directory` records the revocations too.
+
+    A job that ended in release 0.3.0 has only its costs, so two runs can equal two copies of one run.
+    If the key holders have an equal job, raise ConflictError, unless `is_same_history` declares a copy.
+    With `other_history_name`, all such jobs count once more for each name.
     """
     record, state, stored_revocations = await _read_history(data_directory)
     blobs = _StoredBlobs(data_directory)
@@ -86,12 +105,49 @@ async def merge_history(
         await client.merge_audit_page(page)
         start += len(page.entries)
     batches = await _read_entries(blobs, record.payload or b"", state)
+    if other_history_name is not None:
+        batches = [_assign_history(batch, other_history_name) for batch in batches]
+    elif not is_same_history and (accounts := await _list_ambiguous_accounts(client, batches)):
+        raise ConflictError(
+            f"merged the revocations of {data_directory}, but no costs: the key holders have the same costs "
+            f"for {', '.join(accounts)}, from release 0.3.0, and nothing shows whether that was one run. "
+            "If the directory is a replica or a copy of a history that they have or have merged, repeat "
+            "with --same-history. Otherwise, or if you are unsure, merge each directory of its history with "
+            "--other-history NAME and one NAME of your choice, which counts those costs again"
+        )
     for batch in batches:
         await _send_entries(client, batch)
     entries = (entry for batch in batches for entry in batch.entries)
     return len({item.descriptor_digest for item in entries if item.round or item.kind != "job"}), len(
         revocations
     )
+
+
+def _lacks_run_identity(entry: LedgerEntry) -> bool:
+    return entry.kind == "total" and not entry.record_counts
+
+
+def _assign_history(batch: EntryBatch, name: str) -> EntryBatch:
+    def assign_nonce(entry: LedgerEntry) -> LedgerEntry:
+        return replace(entry, nonce=compute_entry_digest((entry.nonce, name))[:_NONCE_LENGTH])
+
+    return batch._replace(entries=[assign_nonce(x) if _lacks_run_identity(x) else x for x in batch.entries])
+
+
+async def _list_ambiguous_accounts(client: OperatorClient, batches: Iterable[EntryBatch]) -> list[str]:
+    """Return the accounts of the entries that have charges, lack a run's identity, and equal a known one."""
+    accounts = set[str]()
+    for batch in batches:
+        indexes = [
+            index
+            for index, entry in enumerate(batch.entries)
+            if _lacks_run_identity(entry) and await client.has_ledger_entry(entry)
+        ]
+        if indexes:
+            async for chunk in batch.iterate_charges():
+                charged_indexes = np.intersect1d(chunk["entry"][chunk["cost"] > 0], indexes)
+                accounts.update(batch.entries[index].account for index in charged_indexes.tolist())
+    return sorted(accounts)
 
 
 def _select_valid_revocations(entries: Iterable[str]) -> Iterator[str]:
