@@ -7,6 +7,7 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
+from fedlap.coordinator.api import deferred_entries
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.state import store
 from fedlap.key_holder.callers import current_caller
@@ -17,7 +18,7 @@ from fedlap.operations.job_control.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.accountability import AuditEntry, AuditPageRequest
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import ConflictError, UnavailableError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission
 from fedlap.security.tokens import Identity
@@ -28,7 +29,7 @@ from tests.key_holder.test_budgets import POLICY
 from tests.operations import test_accountability
 from tests.operations.test_accountability import open_users, submit_job
 from tests.revocations.test_list import SERVERS, run_nodes
-from tests.support.cluster import provision_cluster
+from tests.support.cluster import provision_cluster, wait_until
 from tests.support.trainer import create_tiny_model
 
 node_directory = test_accountability.node_directory
@@ -164,12 +165,39 @@ async def test_audit_log_without_the_key_holders_says_that_it_is_incomplete(tmp_
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with full disks it is only a log line")
-async def test_signature_from_full_disks_reaches_the_audit_log(tmp_path, node_directory, monkeypatch):
+async def list_signers(client):
+    return [entry.actor.subject for entry in await client.read_audit_log() if entry.action == "sign"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_signature_from_full_disks_reaches_the_audit_log(
+    tmp_path, node_directory, monkeypatch, is_restarted
+):
+    path = node_directory / "data" / deferred_entries.FILE_NAME
     async with open_users(node_directory) as (root, _, _, eve):
         await submit_job(root, tmp_path, "job")
-        with monkeypatch.context() as patch:
-            patch.setattr(DiskSpace, "_measure_free_bytes", lambda space: 0)
+        monkeypatch.setattr(DiskSpace, "_measure_free_bytes", lambda space: 0)
+        for _ in range(2):
             await eve.get_signature("job", 0)
-        await root.control_job("job", "cancel")
-        assert "sign" in [entry.action for entry in await root.read_audit_log()]
+        content = path.read_bytes()
+        assert not await list_signers(root)
+        if not is_restarted:
+            monkeypatch.undo()
+            assert await wait_until(lambda: list_signers(root)) == ["eve"]
+    monkeypatch.undo()
+    path.write_bytes(content)  # As after a crash between the commit and the file's next write.
+    async with open_users(node_directory) as (root, *_):
+        await wait_until(lambda: not any(path.read_bytes()))
+        assert await list_signers(root) == ["eve"]
+
+
+async def test_signature_beyond_the_limit_of_deferred_entries_is_refused(
+    tmp_path, node_directory, monkeypatch
+):
+    monkeypatch.setattr(deferred_entries, "_FILE_SIZE_BYTES", 300)
+    async with open_users(node_directory) as (root, _, _, eve):
+        await submit_job(root, tmp_path, "job")
+        monkeypatch.setattr(DiskSpace, "_measure_free_bytes", lambda space: 0)
+        await eve.get_signature("job", 0)
+        with pytest.raises(ConflictError, match="A disk fills up"):
+            await root.get_signature("job", 0)

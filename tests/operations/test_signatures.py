@@ -99,7 +99,7 @@ async def test_export_from_full_disks_commits_nothing(tmp_path, node_directory, 
             assert await eve.get_signature("job", 0)
             assert (await export_gguf(alice, "job", tmp_path / "tuned.gguf")).is_signed
     records = [item for item in caplog.records if item.message == "audit" and item.action == "sign"]
-    assert [item.actor["subject"] for item in records] == ["eve", "alice"]
+    assert [item.actor["subject"] for item in records if not hasattr(item, "index")] == ["eve", "alice"]
 
 
 @pytest.mark.parametrize("matrix_type", [None, "Q8_0", "F32"])
@@ -126,7 +126,7 @@ async def test_unread_error_of_a_rebuild_expires(monkeypatch):
         await failure_event.wait()
         raise ConflictError(f"rebuild {len(tasks)} failed")
 
-    signer, tasks, failure_event, timers = ExportSigner(None, None), [], asyncio.Event(), []
+    signer, tasks, failure_event, timers = ExportSigner(None, None, None), [], asyncio.Event(), []
     monkeypatch.setattr(signer, "_sign_digest", lambda digest: "signature")
     monkeypatch.setattr(signer, "_rebuild_file", fail_rebuild)
     arguments = None, SimpleNamespace(latest_version=0, manifest_digests=["manifest"]), 0, None, "digest"

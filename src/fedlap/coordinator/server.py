@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.api.cdn import create_cdn_route
+from fedlap.coordinator.api.deferred_entries import DeferredEntries
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.metrics import LeaderCollector
 from fedlap.coordinator.api.operator_api import OperatorApi
@@ -77,6 +78,7 @@ class Coordinator:
         self._terms: Terms[Leader] = Terms(self._replication, node.config)
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
         self._space = DiskSpace(node, self._blobs)
+        self._deferred_entries = DeferredEntries(node, self._space, self._terms.require_leader)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
         self._stop_holds = StopHolds()
         self._revocations = RevocationReceiver(
@@ -90,11 +92,14 @@ class Coordinator:
             *self._replication.routes,
             *self._revocations.routes,
             *self._space.routes,
+            self._deferred_entries.route,
             create_probe_route(self._node),
             self._stop_holds.route,
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
-            *OperatorApi(self._node, self._blobs, self._space, self._terms.require_leader).routes,
+            *OperatorApi(
+                self._node, self._blobs, self._space, self._deferred_entries, self._terms.require_leader
+            ).routes,
             create_cdn_route(self._terms.require_leader),
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
@@ -112,6 +117,7 @@ class Coordinator:
                 self._revocations.run_replica(lambda: self._replication.is_loaded, self._load_revocations),
                 copy_key_holder_revocations(self._node),
                 keep_reserve(self._node.config.data_directory),
+                self._deferred_entries.run(self._replication.get_leader_url),
                 self._key_holders.run(),
                 self._stop_holds.run(),
             )

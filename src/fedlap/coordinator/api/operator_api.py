@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.api.commands import apply_command
+from fedlap.coordinator.api.deferred_entries import DeferredEntries
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.planning_inputs import (
     explain_lost_budget,
@@ -57,13 +58,14 @@ class OperatorApi:
         node: NodeContext,
         blobs: LocalBlobs,
         space: DiskSpace,
+        deferred_entries: DeferredEntries,
         require_leader: Callable[[], Leader],
     ) -> None:
         self._node = node
         self._require_leader = require_leader
         self._retention = Retention(node.config.retained_job_count)
         self._aggregator_peers = node.config.aggregators
-        self._signer = ExportSigner(node.credentials.manifest_key, space)
+        self._signer = ExportSigner(node.credentials.manifest_key, space, deferred_entries)
         self._space = space
         self._staging = BlobStaging(blobs, self._space)
         self.routes = [

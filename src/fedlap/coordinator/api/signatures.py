@@ -1,13 +1,13 @@
 """Signatures of exports. The leader signs a GGUF file or a delta only after it has rebuilt the same bytes."""
 
 import asyncio
-import logging
 import time
 from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.api.deferred_entries import DeferredEntries
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.export_digests import DigestRequest, compute_export_digest
 from fedlap.coordinator.leader import Leader
@@ -17,11 +17,8 @@ from fedlap.model.gguf.exporter import list_gguf_blobs
 from fedlap.model.provenance import compute_signed_digest
 from fedlap.protocol.accountability import Actor, AuditEntry, FileRequest, SignatureReply
 from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
-from fedlap.runtime.audit_log import log_audit_entry
 from fedlap.security.manifest_signatures import sign_manifest, verify_manifest_signature
 from fedlap.security.signing_keys import KeyPair
-
-logger = logging.getLogger(__name__)
 
 _MAX_CACHED_FILES = 64
 _ERROR_RETENTION_SECONDS = 5.0
@@ -34,8 +31,8 @@ class _SignedFile(NamedTuple):
 
 
 class ExportSigner:
-    def __init__(self, key: KeyPair | None, space: DiskSpace) -> None:
-        self._key, self._space = key, space
+    def __init__(self, key: KeyPair | None, space: DiskSpace, deferred: DeferredEntries) -> None:
+        self._key, self._space, self._deferred = key, space, deferred
         self._files: dict[tuple[str, FileRequest], asyncio.Task[_SignedFile]] = {}
         """By manifest digest and request, oldest first. Only the last one can be running."""
         self._recorded_signatures: set[tuple[int, Actor, str, str]] = set()
@@ -45,11 +42,9 @@ class ExportSigner:
     ) -> SignatureReply:
         """An actor's repetitions add no audit entry within one epoch, because any viewer can cause them."""
         signature = self._sign_digest(digest := _get_manifest_digest(job, version))
-        if (
-            signature
-            and (key := (leader.store.epoch, actor, job.job_id, digest)) not in self._recorded_signatures
-            and await self._record_signatures(leader, actor, job, f"manifest {digest} of version {version}")
-        ):
+        key = leader.store.epoch, actor, job.job_id, digest
+        if signature and key not in self._recorded_signatures:
+            await self._record_signatures(leader, actor, job, f"manifest {digest} of version {version}")
             self._recorded_signatures.add(key)
         return SignatureReply(signature)
 
@@ -125,17 +120,14 @@ class ExportSigner:
         delta = await sign_content(model)
         return _SignedFile(model.digest, SignatureReply(model.signature, delta.digest, delta.signature))
 
-    async def _record_signatures(self, leader: Leader, actor: Actor, job: JobRecord, *details: str) -> bool:
-        """Return whether the audit log has them. With full disks, a commit would end the leadership."""
+    async def _record_signatures(self, leader: Leader, actor: Actor, job: JobRecord, *details: str) -> None:
+        """With full disks, a commit would end the leadership."""
         entries = [AuditEntry(time.time(), actor, "sign", job.job_id, detail) for detail in details]
         if not await self._space.can_commit_record():
-            for entry in entries:
-                log_audit_entry(logger, entry)
-            return False
+            return await self._deferred.add_entries(entries)
         await leader.store.update_state(
             lambda state: replace(state, audit_log=state.audit_log.append(*entries)), actor
         )
-        return True
 
     def _sign_digest(self, digest: str, *, is_file: bool = False) -> str | None:
         if self._key is None:
