@@ -52,3 +52,23 @@ async def test_suspension_is_not_taken_for_a_long_step(tmp_path, start_seconds):
 
     assert first_round.step_count >= 6  # The suspension leaves 2.8 s of the round's 10 s.
     assert second_round.step_count == 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe measures the load of an overdue call")
+@use_virtual_clock
+async def test_load_of_an_overdue_call_changes_no_later_round(tmp_path):
+    traces = []
+    for has_overdue_call in (False, True):
+        async with load_client(
+            tmp_path / str(has_overdue_call), trainer := MeasuredTrainer(0.5, 0.5)
+        ) as client:
+
+            def run_busy_step(trainer=trainer):
+                trainer.times = StepTimes(1.0, 1.0)  # The call takes half of the only core.
+                time.sleep(1000.0)
+
+            if has_overdue_call:
+                trainer.train_step = run_busy_step
+            traces.append([value for item in await client.train_rounds(6) for value in item.observation])
+
+    assert traces[1] == pytest.approx(traces[0], abs=TIMER_SECONDS)
