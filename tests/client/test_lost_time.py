@@ -54,7 +54,6 @@ async def test_suspension_is_not_taken_for_a_long_step(tmp_path, start_seconds):
     assert second_round.step_count == 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe measures the load of an overdue call")
 @use_virtual_clock
 async def test_load_of_an_overdue_call_changes_no_later_round(tmp_path):
     traces = []

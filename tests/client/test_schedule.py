@@ -156,7 +156,7 @@ async def test_device_that_has_become_slower_runs_fewer_steps(job: TinyJob):
 
 @pytest.mark.parametrize("step_seconds", [1.5, 5.0])
 async def test_device_whose_step_has_become_longer_than_a_round_trains_again(job: TinyJob, step_seconds):
-    await job.submit_job(rounds=ROUND_COUNT, local_steps=2, privacy_epsilon=8.0)
+    await job.submit_job(rounds=ROUND_COUNT, local_steps=2, privacy_epsilon="inf", round_seconds=1)
     device, peer = job.create_devices()
     device.trainer = ThrottledTrainer(step_seconds)
     async with run_devices(device, peer):

@@ -1,4 +1,4 @@
-"""A schedule follows the device's speed."""
+"""A schedule follows the device's speed, except in a private job, whose chats can imitate a change."""
 
 import asyncio
 import itertools
@@ -30,6 +30,11 @@ PAYS_IN_FULL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a trainer's load can imitate a suspension or a slowdown"
 )
 
+KEEPS_FIRST_PACE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a later measurement would show the load of the chats"
+)
+PLAIN_SETTINGS = {"round_seconds": 1, "secure_aggregation": False}
+
 
 @PAYS_IN_FULL
 @pytest.mark.parametrize("trainer_type", [MeasuredTrainer, CancellableTrainer])
@@ -50,16 +55,30 @@ async def test_round_that_a_slowdown_empties_is_skipped(tmp_path, trainer_type, 
 )
 @use_virtual_clock
 async def test_only_a_large_change_of_speed_changes_the_schedule(tmp_path, speed_factor, is_followed):
-    async with load_client(tmp_path, trainer := MeasuredTrainer(0.5, 0.5)) as client:
-        trainer.times = StepTimes(0.5 * speed_factor, 0.5 * speed_factor)
+    """The longest step exceeds round_seconds, and so decides the length of a round."""
+    async with load_client(tmp_path, trainer := MeasuredTrainer(50.0, 50.0), **PLAIN_SETTINGS) as client:
+        trainer.times = StepTimes(50 * speed_factor, 50 * speed_factor)
         first, second = [await client.train_round() for _ in range(2)]
 
     assert second.seconds / first.seconds == pytest.approx(speed_factor if is_followed else 1, abs=0.01)
 
 
+@pytest.mark.parametrize("speed_factor", [0.1, 1.7, 30])
+@use_virtual_clock
+async def test_private_schedule_ignores_a_measurement_that_the_trainer_still_makes(tmp_path, speed_factor):
+    trainer, measured_times = MeasuredTrainer(0.5, 0.5), []
+    trainer.measure_steps = lambda: measured_times.append(trainer.times) or trainer.times
+    async with load_client(tmp_path, trainer) as client:
+        trainer.times = StepTimes(0.5 * speed_factor, 0.5 * speed_factor)
+        rounds = await client.train_rounds(4)
+
+    assert [item.seconds for item in rounds] == pytest.approx(4 * [LOCAL_STEPS * 0.5], abs=0.01)
+    assert measured_times[-1] == trainer.times
+
+
 @use_virtual_clock
 async def test_schedule_follows_a_slowdown_of_only_the_longest_step(tmp_path):
-    async with load_client(tmp_path, trainer := MeasuredTrainer(0.01, 1.0)) as client:
+    async with load_client(tmp_path, trainer := MeasuredTrainer(0.01, 1.0), **PLAIN_SETTINGS) as client:
         trainer.times = StepTimes(0.01, 1.9)
 
         assert (await client.train_rounds(4))[-1].seconds > 1.5 * 1.9
@@ -93,7 +112,9 @@ async def test_suspension_during_one_measurement_lengthens_no_round(tmp_path, pa
 
 @use_virtual_clock
 async def test_slowdown_is_followed_although_no_deadline_leaves_time_for_the_probe(tmp_path):
-    async with load_client(tmp_path, trainer := MeasuredTrainer(0.01, 0.4, probe_seconds=2.0)) as client:
+    async with load_client(
+        tmp_path, trainer := MeasuredTrainer(0.01, 0.4, probe_seconds=2.0), **PLAIN_SETTINGS
+    ) as client:
         assert all(item.step_count for item in await client.train_rounds(100, stop_seconds=1.5))
         trainer.times = StepTimes(0.01, 4.0)
         await client.train_rounds(100, stop_seconds=1.5)
@@ -101,10 +122,11 @@ async def test_slowdown_is_followed_although_no_deadline_leaves_time_for_the_pro
         assert not client.pacer.can_fit_step(0, 5.0)
 
 
+@pytest.mark.parametrize("settings", [PLAIN_SETTINGS, pytest.param({}, marks=KEEPS_FIRST_PACE)], ids=str)
 @pytest.mark.parametrize("trainer_type", [MeasuredTrainer, CancellableTrainer])
 @use_virtual_clock
-async def test_second_attempt_after_a_slowdown_has_ended_is_in_time(tmp_path, trainer_type):
-    async with load_client(tmp_path, trainer := trainer_type(0.01, 3.0)) as client:
+async def test_second_attempt_after_a_slowdown_has_ended_is_in_time(tmp_path, trainer_type, settings):
+    async with load_client(tmp_path, trainer := trainer_type(0.01, 3.0), **settings) as client:
         trainer.times = StepTimes(0.01, 0.3)
         first, second = [await client.train_round(stop_seconds=1.0) for _ in range(2)]
 
@@ -190,6 +212,7 @@ async def test_slowdown_whose_measurement_outlasts_a_round_sends_no_zeros(tmp_pa
         assert 0 not in [item.step_count for item in await client.train_rounds(4)]
 
 
+@KEEPS_FIRST_PACE
 @pytest.mark.parametrize("trainer_type", [MeasuredTrainer, CancellableTrainer])
 @use_virtual_clock
 async def test_private_schedule_follows_a_slowdown_after_two_rounds(tmp_path, trainer_type):
@@ -227,7 +250,7 @@ async def test_slow_trainer_without_measure_steps_sends_no_zeros(tmp_path):
         assert 0 not in [item.step_count for item in await client.train_rounds(4)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change within the margin is not followed")
+@KEEPS_FIRST_PACE
 @use_virtual_clock
 async def test_slow_first_measurement_does_not_lengthen_the_whole_job(tmp_path):
     async with load_client(tmp_path, trainer := MeasuredTrainer(1.45 * 0.5, 1.45 * 0.5)) as client:

@@ -84,8 +84,8 @@ class Trainer(Protocol):
     A round that has no result by then is an update of zeros. These optional methods help to use the time:
 
     - `measure_steps(self) -> StepTimes` sets the times, which otherwise follow from the model's size. It is
-      called after load_model, and neither may run the job's assets on private data. Later calls follow the
-      device's speed, in at most 5% of the time.
+      called after load_model, and neither may run the job's assets on private data. Later calls take at most
+      5% of the time. They change the times only without job.guarantee, since the data's load affects them.
     - `set_step_timeout(self, timeout_seconds: float)` precedes each step, which should be sized to end within
       it. Under job.guarantee such a trainer gets steps until the round ends, also beyond local_steps.
     - `set_cancel_event(self, event: threading.Event)` precedes each round. Once `event` is set the result is

@@ -57,6 +57,8 @@ class ScheduledCalls:
         self._trainer, self._thread, self._is_private = trainer, thread, is_private
         self._measure_steps, self._probe_seconds = measure_steps, probe_seconds
         self._probe: SpeedProbe | None = None
+        """The one whose result is yet to be applied. Always None if `is_private`."""
+        self._probe_call: Future[None] = Future()
         self._next_probe_time = time.monotonic() + probe_seconds / _MAX_PROBE_TIME_SHARE
         self._real_step_seconds = deque([0.0], maxlen=2)
         """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
@@ -161,8 +163,8 @@ class ScheduledCalls:
     def _should_skip_round(self, clock: RoundClock, collection_time: float, longest_seconds: float) -> bool:
         """Return whether the round left too little time for its schedule's step of `longest_seconds`.
 
-        A skipped round costs no budget. A trainer's call can delay the clock's timers and slow down a
-        probe, so a private job uses only the schedule with which the round has started.
+        A skipped round costs no budget. A trainer's call can delay the clock's timers, so a private job
+        uses only its schedule.
         """
         scheduled_seconds = clock.predict_end_time() + clock.times.grace_seconds - clock.start_time
         if clock.step_count == 0 or longest_seconds > scheduled_seconds:
@@ -180,7 +182,7 @@ class ScheduledCalls:
         if result is None or (result.corrupt_blocks is not None and not result.corrupt_blocks.done()):
             logger.warning(
                 "round %d has no result after its %.1f s. If the trainer needs longer, return larger times "
-                "from its measure_steps, or set the job's round_seconds",
+                "from its measure_steps, or set the job's round_seconds. A restart measures the device again",
                 *(plan.round, collection_time - clock.start_time),
             )
             result = RoundOutput(plan)
@@ -190,19 +192,26 @@ class ScheduledCalls:
         return replace(result, encoding_end_time=collection_time + self.schedule.max_encoding_seconds)
 
     def _submit_probe(self) -> float:
-        """Queue a measurement if one is due, and return its time. No call that hangs can prevent it."""
+        """Queue a measurement if one is due, and return its time. No call that hangs can prevent it.
+
+        The load of a call on the data can slow down any measurement. So in a private job the result serves
+        only the trainer, which sizes its steps by it, and the schedule stays that of load_model.
+        """
         now, delay_seconds = time.monotonic(), self.schedule.longest_call_seconds
         if self._measure_steps is None or self._probe is not None or now < self._next_probe_time:
             return 0.0
         self._next_probe_time = now + self._probe_seconds / _MAX_PROBE_TIME_SHARE
-        self._probe = SpeedProbe(self._measure_steps, self.schedule.steps, now + delay_seconds)
-        self._submit_call(self._probe.run_once)
-        run_probe = partial(self._call_hiding_errors, self._probe.run_unless_started, self._call_count)
-        asyncio.get_running_loop().call_later(delay_seconds, submit_to_new_thread, "fedlap-probe", run_probe)
+        probe = SpeedProbe(self._measure_steps, self.schedule.steps, now + delay_seconds)
+        self._probe_call.cancel()  # Probes must not accumulate behind a call that hangs.
+        self._probe_call = self._submit_call(probe.run_once)
+        if not self._is_private:
+            self._probe, loop = probe, asyncio.get_running_loop()
+            run_probe = partial(self._call_hiding_errors, probe.run_unless_started, self._call_count)
+            loop.call_later(delay_seconds, submit_to_new_thread, "fedlap-probe", run_probe)
         return self._probe_seconds
 
     def _apply_probe(self, public_time: float) -> None:
-        """Follow a change of the device's speed that exceeds the margin. Smaller ones stay invisible."""
+        """Follow a change of the device's speed that exceeds the margin."""
         if self._probe is None or self._probe.latest_end_time > public_time:
             return
         steps, schedule, self._probe = self._probe.steps, self.schedule, None
