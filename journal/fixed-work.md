@@ -74,3 +74,4 @@ A client now skips a round, without a charge, if it was suspended for over four 
 A delay counts as a suspension only if the process used no processor time in it, so a busy trainer cannot cause a skip. My first threshold was one half, which discarded updates that a test requires to count.
 Extending the round by the suspension was rejected: the trainer's thread can wake before the event loop, and end the round first.
 Those skips showed a trainer's load, so [only a job without a guarantee still has them](bugs/r6-new-charge-depends-on-load.md).
+A private job now has [a heartbeat](bugs/r6-B5-suspended-client.md) for suspensions, and [follows no probe](bugs/r6-new-probe-shows-overdue-call.md).

@@ -1,4 +1,4 @@
-"""A suspension or a slowdown of the device changes no charge, because a trainer can hide or imitate both."""
+"""A delay of the timers or a slowdown changes no charge or schedule, because a trainer can cause both."""
 
 import asyncio
 import time

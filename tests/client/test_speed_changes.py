@@ -11,7 +11,7 @@ from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.client import events
 from fedlap.client.interfaces import ClientRecord, JobCharges, PendingRound, PrivacyLedger
 from fedlap.client.state import operations as ops
-from fedlap.client.state.pacing import StepProgress
+from fedlap.client.state.pacing import RoundTimes, StepProgress
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.errors import IntegrityError
 from tests.client.machine import Driver
@@ -27,7 +27,7 @@ from tests.client.virtual_threads import use_virtual_clock
 from tests.support.trainer import UnmeasuredTrainer
 
 PAYS_IN_FULL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a trainer's load can imitate a suspension or a slowdown"
+    strict=True, raises=AssertionError, reason="a trainer's load can imitate a slowdown"
 )
 
 KEEPS_FIRST_PACE = pytest.mark.xfail(
@@ -150,6 +150,34 @@ def test_skipped_round_is_not_charged_and_is_trained_again():
     assert driver.train_round() == 1
 
 
+def skip_round_of_one_second_steps():
+    """Return a driver whose round 1 is skipped, with time left for 3 of its 20 steps."""
+    driver = Driver(create_private_chain(local_steps=20), enrolment=ENROLMENT).start()
+    driver.announce(0, {1: 5.0})
+    times = RoundTimes(0.0, 0.0, 1.0, 0.0, 0.0, min_step_count=1, step_count=20, max_step_count=20)
+    driver.end(ops.TrainRound, (PendingRound(1, None), StepProgress(20, times=times)))
+    driver.end(ops.CollectRound, None)
+    return driver
+
+
+def test_skipped_round_is_repeated_only_with_time_for_half_of_its_steps():
+    driver = skip_round_of_one_second_steps()
+    assert not driver.list_running(ops.TrainRound)
+
+    driver.announce(0, {1: 15.0})
+
+    assert driver.list_running(ops.TrainRound)
+
+
+def test_skipped_round_that_only_gets_short_extensions_is_still_repeated():
+    driver = skip_round_of_one_second_steps()
+    for _ in range(3):
+        driver.now += 6.0
+        driver.announce(0, {1: 5.0})
+
+    assert driver.list_running(ops.TrainRound)
+
+
 @pytest.mark.parametrize("is_refused_meanwhile", [False, True])
 def test_round_that_awaits_its_collection_counts_against_the_budget(is_refused_meanwhile):
     driver = Driver(chain := create_private_chain(), enrolment=ENROLMENT)
@@ -178,15 +206,37 @@ def test_corruption_that_a_collection_reports_discards_the_running_round_too():
     assert len(driver.list_started(ops.LoadModel)) == 2 and driver.train_round() == 1
 
 
-@PAYS_IN_FULL
+def suspend_process(client, seconds):
+    """The heartbeat runs in real time, so its record of a virtual suspension is written here."""
+    client.learner._suspensions._pauses[-1] = 1e9 * time.monotonic(), 1e9 * (time.monotonic() + seconds)
+    asyncio.get_running_loop().advance_clock(seconds)
+
+
 @use_virtual_clock
 async def test_round_that_a_suspension_covers_is_skipped_or_completed(tmp_path):
     async with load_client(tmp_path, trainer := ResizingTrainer()) as client:
         trainer.step_seconds = 0.5
         loop = asyncio.get_running_loop()
-        loop.call_later(0.01, loop.advance_clock, 30.0)
+        loop.call_later(0.01, suspend_process, client, 30.0)
 
         assert (await client.train_round()).step_count in (None, LOCAL_STEPS)
+
+
+@pytest.mark.parametrize("step_seconds", [0.0, 0.5, 1000.0])
+@pytest.mark.parametrize(
+    ("start_seconds", "duration_seconds", "is_skipped"),
+    [(0.1, 4.5, False), (0.1, 5.5, True), (4.5, 30.0, True), (5.5, 30.0, False)],
+)
+@use_virtual_clock
+async def test_round_is_skipped_if_over_half_of_it_is_suspended_whatever_the_trainer_does(
+    tmp_path, start_seconds, duration_seconds, is_skipped, step_seconds
+):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(0.5, 0.5), local_steps=20) as client:
+        trainer.step_seconds = step_seconds
+        asyncio.get_running_loop().call_later(start_seconds, suspend_process, client, duration_seconds)
+        rounds = [await client.train_round() for _ in range(2)]
+
+    assert [item.step_count is None for item in rounds] == [is_skipped, False]
 
 
 @pytest.mark.parametrize(("start_seconds", "cpu_share"), [(1.6, 0.0), (0.01, 1.0)], ids=["late", "busy"])

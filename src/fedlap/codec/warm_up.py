@@ -10,6 +10,7 @@ from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.ggml import KERNEL_TYPES, dequantise_to_bfloat16
 from fedlap.codec.grid import Segment
 from fedlap.codec.groups import GROUP_PARAMETERS
+from fedlap.codec.heartbeat import record_pauses
 from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.normals import transform_to_normals
 from fedlap.codec.patch import apply_patch, encode_patch
@@ -34,6 +35,7 @@ def compile_kernels() -> None:
     chunk = view_bytes(payload)[HEADER_SIZE_BYTES:]
     measure_chunks(chunk, chunk.size, header.bits, GROUP_PARAMETERS)
     repeat_stream_call(0, 0, chunk, 0, 0)
+    record_pauses(0, 0, 0, 0, 0, np.ones(1, np.int64), np.zeros((1, 2), np.int64))
     sums = np.zeros(GROUP_PARAMETERS, np.int64)
     fold_updates(sums, 0, [payload], fraction_bits=0)
     add_packed_sums(sums, pack_sums(sums))

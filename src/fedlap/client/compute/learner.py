@@ -22,6 +22,7 @@ from fedlap.client.compute.round_calls import run_round
 from fedlap.client.compute.round_output import RoundOutput
 from fedlap.client.compute.schedule import Schedule, has_schedule
 from fedlap.client.compute.scheduled_calls import ScheduledCalls
+from fedlap.client.compute.suspension_monitor import SuspensionMonitor
 from fedlap.client.compute.trainer_handle import TrainerHandle
 from fedlap.client.compute.worker_thread import WorkerThread
 from fedlap.client.interfaces import PendingRound, RoundPlan
@@ -56,6 +57,8 @@ class TrainerLearner:
         self._create_threads()
         self._job: JobDescriptor
         self._schedule: ScheduledCalls | None = None
+        self._suspensions = SuspensionMonitor()
+        """It runs only while a private job is loaded."""
         self._has_ended_schedule = False
         """Since the last load."""
         self._example_count, self._garbage_collection_seconds = 0, 0.0
@@ -76,6 +79,7 @@ class TrainerLearner:
 
         It may be called repeatedly.
         """
+        self._suspensions.stop_thread(should_join=True)
         if (trainer := self._blocks.trainer).is_closed:
             return
         deadline = None
@@ -92,6 +96,9 @@ class TrainerLearner:
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         await self._end_schedule()
         self._job, self._has_ended_schedule = job, False
+        if job.guarantee is not None:
+            self._suspensions = SuspensionMonitor()
+            self._suspensions.start_thread()
         self._example_count = await self._call_trainer(self._blocks.load_model, job, block_digests)
         if has_schedule(job):
             self._schedule = await self._call_trainer(self._measure_schedule, block_digests)
@@ -140,6 +147,7 @@ class TrainerLearner:
 
     async def _end_schedule(self) -> None:
         """Unload in a fixed time, so that the next request does not show what the trainer was doing."""
+        self._suspensions.stop_thread(should_join=False)
         if self._schedule is None:
             return
         self._queued_revisions.clear()
@@ -184,7 +192,8 @@ class TrainerLearner:
         )
         self._garbage_collection_seconds = timeit.timeit(gc.collect, timer=time.monotonic, number=1)
         return ScheduledCalls(
-            trainer, self._trainer_thread, schedule, measure_steps, probe_seconds, is_private=is_private
+            *(trainer, self._trainer_thread, schedule, measure_steps, probe_seconds, self._suspensions),
+            is_private=is_private,
         )
 
     def _check_blocks(self) -> None:

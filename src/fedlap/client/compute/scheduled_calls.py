@@ -22,6 +22,7 @@ from fedlap.client.compute.schedule import (
     add_margin,
     sleep_until,
 )
+from fedlap.client.compute.suspension_monitor import SuspensionMonitor
 from fedlap.client.compute.trainer_handle import TrainerHandle
 from fedlap.client.compute.worker_thread import WorkerThread, submit_to_new_thread
 from fedlap.client.interfaces import PendingRound, RoundPlan
@@ -33,6 +34,7 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _MAX_PROBE_TIME_SHARE = 0.05
+_MAX_SUSPENDED_SHARE = 0.5
 
 
 def _get_ready_result(future: Future[RoundOutput | None]) -> RoundOutput | None:
@@ -49,11 +51,12 @@ class ScheduledCalls:
         schedule: Schedule,
         measure_steps: Callable[[], StepTimes] | None,
         probe_seconds: float,
+        suspensions: SuspensionMonitor,
         *,
         is_private: bool,
     ) -> None:
         """A repeated `measure_steps` takes `probe_seconds`. If `is_private`, errors are only logged."""
-        self.schedule = schedule
+        self.schedule, self._suspensions = schedule, suspensions
         self._trainer, self._thread, self._is_private = trainer, thread, is_private
         self._measure_steps, self._probe_seconds = measure_steps, probe_seconds
         self._probe: SpeedProbe | None = None
@@ -164,13 +167,17 @@ class ScheduledCalls:
         """Return whether the round left too little time for its schedule's step of `longest_seconds`.
 
         A skipped round costs no budget. A trainer's call can delay the clock's timers, so a private job
-        uses only its schedule.
+        uses only its schedule and the SuspensionMonitor.
         """
         scheduled_seconds = clock.predict_end_time() + clock.times.grace_seconds - clock.start_time
         if clock.step_count == 0 or longest_seconds > scheduled_seconds:
             return True
+        if self._is_private:
+            start_time, end_time = clock.start_time, clock.predict_end_time()
+            suspended_seconds = self._suspensions.measure_suspended_seconds(start_time, end_time)
+            return suspended_seconds > _MAX_SUSPENDED_SHARE * (end_time - start_time)
         probe_start_time = self._probe.latest_start_time if self._probe else math.inf
-        return not self._is_private and (
+        return (
             clock.is_mostly_suspended
             or self.schedule.steps.longest_step_seconds > collection_time - clock.start_time
             or probe_start_time + add_margin(self._probe_seconds) < collection_time

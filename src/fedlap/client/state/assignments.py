@@ -20,6 +20,8 @@ class Assignments:
         self._taken_rounds: set[int] = set()
         self._retry_times: dict[int, float] = {}
         """From these times on, taken rounds that gave no update may be trained again."""
+        self._suspended_rounds: set[int] = set()
+        """A new attempt at these costs in full, so it waits until half of the steps fit the deadline."""
         self._skip_count = 0
 
     def replace_assignments(self, assignments: Iterable[Assignment], now: float) -> bool:
@@ -52,11 +54,12 @@ class Assignments:
     ) -> Assignment | None:
         """Return the oldest untrained, affordable assignment with a known base in which a step fits."""
         for number, assignment in self.by_round.items():
+            reserved_seconds = pacer.half_round_seconds if number in self._suspended_rounds else 0.0
             if (
                 (number not in self._taken_rounds or now >= self._retry_times.get(number, math.inf))
                 and assignment.base_version <= latest_version
                 and can_afford(number)
-                and pacer.can_fit_step(assignment.block, self.get_deadline(number) - now)
+                and pacer.can_fit_step(assignment.block, self.get_deadline(number) - now - reserved_seconds)
             ):
                 return assignment
         return None
@@ -82,6 +85,11 @@ class Assignments:
         """Like release_round, after the cause of the earlier attempts' failure has gone."""
         self._attempt_counts.pop(round_number, None)
         self.release_round(round_number)
+
+    def reset_suspended_round(self, round_number: int) -> None:
+        """Like reset_round, for a private round that the client has skipped without a charge."""
+        self._suspended_rounds.add(round_number)
+        self.reset_round(round_number)
 
     def restore_rounds(self, trained_rounds: Iterable[int]) -> None:
         """After a restart or an interruption, only a round with a stored update counts as trained."""

@@ -368,7 +368,10 @@ class JobState:
         elif (result := ended.get_result()) is not None:
             self._encode_update(collection.training, result, collection.progress, now)
         else:
-            self.assignments.reset_round(round_number)
+            if self.chain.descriptor.guarantee:
+                self.assignments.reset_suspended_round(round_number)
+            else:
+                self.assignments.reset_round(round_number)
             self._report_event(events.UpdateDiscarded(round_number, "no_steps"))
 
     # Uploads

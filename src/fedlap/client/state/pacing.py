@@ -216,6 +216,11 @@ class Pacer:
             reserved_seconds = min(reserved_seconds, transfer_seconds or 0.0)
         return deadline - self._finish_seconds - reserved_seconds
 
+    @property
+    def half_round_seconds(self) -> float:
+        """The time of half of a round's steps. It is 0 after reset_estimates, so no round waits for ever."""
+        return self.step_seconds * (self._step_budget // 2)
+
     def can_fit_step(self, block: int, remaining_seconds: float) -> bool:
         seconds = self._min_lead_seconds + add_jitter(self.step_seconds, self._step_budget)
         return seconds <= self.compute_stop_time(block, remaining_seconds, None)
