@@ -142,6 +142,16 @@ def test_a_job_with_few_eligible_clients_gets_them_from_one_that_can_use_any(coh
     assert all(client_id.startswith("de-DE") for client_id in narrow.clients)
 
 
+def test_a_job_of_format_6_gets_no_client_of_release_0_5_0():
+    fleet = Fleet(10, 10)
+    old_ids = {client_id for client_id in fleet.check_ins if client_id.startswith("de-DE")}
+    fleet.check_ins |= dict.fromkeys(old_ids, CheckIn(max_job_format=5))
+    new_job, old_job = fleet.add_job("new", 20, format_version=6), fleet.add_job("old", 10)
+
+    assert fleet.run_check_ins(30) == [10, 10]
+    assert set(old_job.clients) == old_ids and old_ids.isdisjoint(new_job.clients)
+
+
 def test_a_job_that_idle_clients_are_filling_takes_none_from_another():
     fleet = Fleet(300)
     fleet.add_job("main", 100)

@@ -18,6 +18,7 @@ from fedlap.coordinator.stall_detector import JobActivity, StallDetector
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.eligibility import Condition, is_eligible
+from fedlap.protocol.job import FORMAT_VERSION
 
 # A job is starved if it has closed less than _MIN_GROWTH_SHARE of its deficit in this many periods.
 _WINDOW_PERIODS = 4
@@ -45,6 +46,11 @@ class JobDemand:
     """0 until it is measured."""
     activity: JobActivity
     absent_count: int = 0
+    format_version: int = FORMAT_VERSION
+
+    def admits_client(self, check_in: CheckIn) -> bool:
+        is_supported = self.format_version <= check_in.max_job_format
+        return is_supported and is_eligible(self.eligibility, check_in.attributes)
 
 
 class RunningJob(Protocol):
@@ -165,9 +171,7 @@ class _Claimant:
         return client_id in self.job.clients or client_id in self.job.member_ids
 
     def can_use(self, check_in: CheckIn) -> bool:
-        return self.job_id not in check_in.declined_job_ids and is_eligible(
-            self.demand.eligibility, check_in.attributes
-        )
+        return self.job_id not in check_in.declined_job_ids and self.demand.admits_client(check_in)
 
     def offer_client(self, report: ClientReport) -> bool:
         if report.check_in.job_id != self.job_id:
@@ -300,7 +304,7 @@ class ClientAllocator:
                     if not report.is_inherited or client_id in holder.job.clients:
                         continue
                     holder.job.withdraw_client(client_id)
-            if is_eligible(claimant.demand.eligibility, report.check_in.attributes):
+            if claimant.demand.admits_client(report.check_in):
                 accepted.append(report)
             else:
                 claimant.job.withdraw_client(client_id)

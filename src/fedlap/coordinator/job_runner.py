@@ -138,6 +138,7 @@ class JobRunner:
             submitted_at=self.job.submitted_unix_seconds,
             priority=job.spec.priority,
             eligibility=job.spec.eligibility,
+            format_version=job.format_version,
             min_count=job.min_updates,
             cohort_size=invitations.cohort_size,
             period_seconds=invitations.period_seconds or 0.0,
