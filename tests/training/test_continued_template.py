@@ -79,6 +79,7 @@ async def test_evaluation_of_a_candidate_without_a_table_has_one(cluster, monkey
         f'kind = "evaluation"\nbaseline = "{job_id}@0"\ncandidate = "{job_id}@0"\nclients_per_round = 2\n'
     )
 
+    assert TABLE_FILE_NAME in await run_command("job", "validate", "job.toml", "--json")
     assert await has_table(cluster, await submit_and_cancel())
 
 

@@ -64,7 +64,10 @@ def validate_job(
         )
         return print_result(job, format_descriptor, as_json)
     if spec.kind == "evaluation":
-        job = run_operator_call(profile, lambda client: validate_evaluation(client, job_file))
+        job = run_operator_call(
+            profile,
+            lambda client: validate_evaluation(client, job_file, compile_template=compile_origin_template),
+        )
         return print_result(job, format_descriptor, as_json)
     reply = found[0] if found else choose_default_policy(spec)
     source = f"Read from {found[1]}" if found else "Assumed, because no key holders answered"
