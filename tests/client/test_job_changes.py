@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedlap.aggregator.check_in.replies import ReplyBuilder
 from fedlap.client.state import operations as ops
 from fedlap.protocol.announcements import AnnouncedJob, Announcement
-from fedlap.protocol.device_messages import RecordPosition
+from fedlap.protocol.device_messages import CheckInReply, JobAnnouncement, RecordPosition
 from fedlap.protocol.encoding import compute_digest
 from tests.client.machine import Driver, create_chain
 from tests.client.test_privacy import ENROLMENT, create_private_chain, get_request, offer_every_round
@@ -43,6 +43,30 @@ def test_interrupted_final_download_is_resumed(is_killed: bool) -> None:
     driver.announce(3, is_finished=True)
     assert driver.stored_job.installed_version == 3 and driver.list_actions(ops.Exit) == [ops.Exit()]
     assert not get_request(driver.start()).is_invited
+
+
+@pytest.mark.xfail(strict=True, reason="only an invited client asks for the end")
+@pytest.mark.parametrize("is_invited_elsewhere", [False, True])
+def test_stop_after_job_installs_the_final_version_of_a_job_that_ended_without_it(
+    is_invited_elsewhere,
+) -> None:
+    driver = Driver(create_chain(3), stop_after_job=True).start()
+    driver.announce(1)
+    for _ in range(2):
+        driver.end(ops.SendCheckIn, CheckInReply(False, open_job_ids=(driver.chain.descriptor.job_id,)))
+        driver.wake()
+        assert not get_request(driver).is_invited
+    other_job = JobAnnouncement("next", "0" * 64, 0, "0" * 64) if is_invited_elsewhere else None
+    driver.end(ops.SendCheckIn, CheckInReply(is_invited_elsewhere, job=other_job))
+    assert not driver.list_started(ops.OpenChain)[1:]
+    driver.wake()
+    assert get_request(driver).is_invited
+    driver.announce(3, is_finished=True)
+    assert driver.stored_job.installed_version == 3 and driver.list_actions(ops.Exit) == [ops.Exit()]
+
+    driver.start().end(ops.SendCheckIn, CheckInReply(False))
+    driver.wake()
+    assert not get_request(driver).is_invited
 
 
 def test_stop_after_job_fails_once_if_another_job_hides_the_final_version() -> None:
