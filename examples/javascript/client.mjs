@@ -204,6 +204,7 @@ export class Client extends EventEmitter {
     const isExpired =
       job?.budget && !reply.job?.is_finished && this.#credentialStatus.isUnusable(this.#privacy.credential);
     const message = job?.violation ?? (isSpent ? "the privacy budget is spent" : isExpired ? EXPIRED_MESSAGE : null);
+    const hasEnded = job && (reply.job?.is_finished || !job.isOpen);
     const otherJobs = [...this.#jobs.values()].filter((item) => item !== job && item.isOpen).slice(-MAX_OTHER_JOB_COUNT);
     return {
       // The aggregator defers the refusal while a round that the client has paid for is open.
@@ -215,7 +216,7 @@ export class Client extends EventEmitter {
       manifest_version: job?.chain.latestVersion,
       pending_bytes: job?.model.computePendingBytes(),
       loading_bytes: job?.model.computeLoadingBytes(),
-      is_invited: reply.is_invited || Boolean(job && reply.job?.is_finished && !job.isDeclined && !job.isCompleted),
+      is_invited: reply.is_invited || Boolean(hasEnded && !job.isDeclined && !job.isCompleted),
       is_credential_refused: Boolean(job?.refusedCredential) && job.refusedCredential === this.#privacy?.credential,
       contributed_rounds: job?.contributedRounds.size,
       budget: message === EXPIRED_MESSAGE ? undefined : budget, // A report would defer the refusal.

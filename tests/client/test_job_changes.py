@@ -45,7 +45,6 @@ def test_interrupted_final_download_is_resumed(is_killed: bool) -> None:
     assert not get_request(driver.start()).is_invited
 
 
-@pytest.mark.xfail(strict=True, reason="only an invited client asks for the end")
 @pytest.mark.parametrize("is_invited_elsewhere", [False, True])
 def test_stop_after_job_installs_the_final_version_of_a_job_that_ended_without_it(
     is_invited_elsewhere,

@@ -179,6 +179,16 @@ test("the end of another job returns the client to its own, at no lower version"
   assert.deepEqual(service.events, ["train 4"]);
 });
 
+test("a client whose job has ended without it asks for the final version", OPTIONS, async (context) => {
+  const job = createJob("job");
+  const service = new Service(context, job);
+  await trainRound(service, job, 1, 3);
+  await service.announce(null);
+  assert.equal((await service.announce(null, 0, [], { open_job_ids: [] })).is_invited, false);
+  assert.equal((await service.announce(job, ROUND_COUNT, [], { isFinished: true })).is_invited, true);
+  await service.waitUntil(() => service.outcome === "finished job");
+});
+
 for (const lines of ['budget_period = "month"\nbudget_start = 2027-01-01', "future_limit = 1", "max_epsilon = 2 # limit"]) {
   test(`a renewed enrolment with ${JSON.stringify(lines)} forbids a plain job`, OPTIONS, () => {
     const path = `${mkdtempSync("client-")}/enrolment.toml`;

@@ -312,7 +312,12 @@ class ClientMachine:
             job.is_announced = True
         if reply.job and not reply.job.is_finished and digest == self._completed_digest:
             self._completed_digest = None  # The restore that had ended the job has been undone.
-        if digest is not None and not is_current_job:
+        if job is not None and self._has_missed_end(job):
+            # The next request asks for the final version, which precedes any other job's invitation.
+            self._ending_digest = job.chain.descriptor_digest
+            self._check_ins.reply = replace(reply, is_invited=False, job=None, assignments=())
+            self._leave(snapshot, _MIN_SLEEP_SECONDS)
+        elif digest is not None and not is_current_job:
             self._move_deadline = min(self._move_deadline, delivery_deadline)
             if (
                 job
@@ -333,6 +338,18 @@ class ClientMachine:
             job.apply_reply(reply, self._request, self._replied_at)
         else:
             self._finish_participation(snapshot)
+
+    def _has_missed_end(self, job: JobState) -> bool:
+        """Return whether the job that stop_after_job awaits has ended while the client was not invited."""
+        request, reply = self._request, self._check_ins.reply
+        return (
+            self._should_stop()
+            and job.is_announced
+            and request.job_id == job.chain.descriptor.job_id
+            and not (request.is_invited or request.refusal or request.job_id in reply.open_job_ids)
+            and (reply.job is None or reply.job.job_id != request.job_id)
+            and job.chain.descriptor_digest != self._completed_digest
+        )
 
     def _is_open(self, job: JobState) -> bool:
         """Return whether `job` continues beside the job of the last reply."""
