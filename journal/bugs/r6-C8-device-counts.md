@@ -9,12 +9,15 @@
 The issuer's directory gets `profiles.bin`, with the hash and the expiry of each client of the registry. The issuer reports how many of its devices are in it, and the key holders take the union,
 for the default `fleet_size` and for `new_count`. Leaving those devices out of the issuer's count would have been simpler, but the key holders round expiries down, and would have counted them nowhere for up to a month.
 
-**Still open.** The issuer learns of later profiles, or later expiries, only when its directory is rewritten and deployed. Neither side has the other's ids at run time, and rewriting the file
-at each `token issue` would cost time in proportion to the fleet without reaching the issuer's host.
+At first the issuer learnt of later profiles only from a deployment. Now the registry also lists each client whose expiry has changed, until a command that reports the count has sent it to the issuer, which stores it.
+A silent issuer causes a warning, and `key-holder status` sends the rest. An issuer that loses its disk has only the deployed list again, until `issuer set`.
 
-**Tests.** `tests/issuer/test_counts.py`, whose last test shows what is open. A first version of the test of the union lost the disk before a revocation was reported, and so kept an older count.
+The registry also ignored `device:#HASH`, the form in which 0.5.0's issuer holds revocations. It now hashes its ids if it has such an entry.
+
+**Tests.** `tests/issuer/test_counts.py`. The expected failure of a later profile only stored it, as no command does; its replacement also reports it, and adds a stopped issuer. A first version of the test of the union lost the disk before a revocation was reported, and so kept an older count.
 
 **Original scripts.** Both pass.
 
 **Cost.** `IssuerCounts` has two more optional fields. With a million profiles, the file has 16 MB, hashing them takes 1.3 s in each command that rewrites it, and the issuer starts 4.9 s later.
+Enrolling 200,000 clients takes 2.9 s instead of 2.3 s, and their registry 25 MB instead of 20 MB. `token issue` waits up to 3 s for a silent issuer.
 After a lost disk with more devices than the hourly cap, no new one enrols for an hour.

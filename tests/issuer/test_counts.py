@@ -11,14 +11,17 @@ import pytest
 
 from fedlap.issuer.attestation import AttestedDevice
 from fedlap.issuer.config import IssuerSettings
+from fedlap.issuer.profiles import write_profile_list
 from fedlap.issuer.registry import DeviceRegistry
-from fedlap.operations import open_operator_client
+from fedlap.issuer.server import run_issuer
 from fedlap.operations.cluster.provisioning import ProfileIssuer, create_access_profile, send_enrolled_count
 from fedlap.operations.enrolment import issuers
-from fedlap.operations.enrolment.enrolment_registry import count_enrolments
+from fedlap.operations.enrolment.enrolment_registry import count_enrolments, list_unsent_expiries
 from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.security.generations import create_hash_entry
+from tests.coordinator.fleet import run_tasks
 from tests.issuer.fleet import Fleet
 from tests.revocations.test_list import SERVERS, run_nodes
 from tests.support.cluster import provision_cluster, wait_until
@@ -87,35 +90,54 @@ async def test_device_with_a_profile_counts_once(tmp_path, monkeypatch):
             await fleet.wait_for_enrolled_count(6)
 
 
-@pytest.mark.xfail(strict=True, reason="a running issuer does not learn of new profiles")
-async def test_profile_that_is_issued_after_the_deployment_counts_once(fleet):
-    async with fleet.run_issuer(), open_operator_client(fleet.directory / "operator.toml") as operator:
-        await fleet.enrol_device("a")
-        await fleet.wait_for_enrolled_count(1)
+async def test_profile_that_is_issued_after_the_deployment_counts_once(fleet, caplog):
+    def issue_profiles(names):
         profile_issuer = ProfileIssuer(fleet.directory)
-        for name in "ab":
+        for name in names:
             profile_issuer.create_profile("device", name)
-        profile_issuer.store_enrolments("ab")
+        profile_issuer.record_enrolments(names)
 
-        async def get_new_count():
-            return (count := (await operator.get_policy()).enrolled_count) > 1 and count
+    async with fleet.run_issuer():
+        for name in "ac":
+            await fleet.enrol_device(name)
+        await fleet.wait_for_enrolled_count(2)
+        await asyncio.to_thread(issue_profiles, "ab")
+        await fleet.wait_for_enrolled_count(3)
+    await asyncio.to_thread(issue_profiles, "acd")
+    assert "fedlap key-holder status" in caplog.text
+    write_profile_list(fleet.issuer_directory, ())
+    async with run_tasks([run_issuer(fleet.issuer_directory)]):
+        await wait_until(lambda: is_sent(fleet.directory / "key-holders"))
+        await fleet.wait_for_enrolled_count(4)
 
-        assert await wait_until(get_new_count) == 2
+
+async def is_sent(directory):
+    await asyncio.to_thread(send_enrolled_count, directory)
+    return not list_unsent_expiries(directory, 1)
 
 
-@pytest.mark.parametrize(
-    "entry",
-    [
-        "device:a",
-        pytest.param(
-            create_hash_entry(hash_client_id("a")),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the registry needs the id"),
-        ),
-    ],
-)
+def test_changed_profiles_replace_the_deployed_ones_and_outlast_a_restart(tmp_path):
+    settings, expiry = IssuerSettings(listen_host="127.0.0.1", port=1, url="https://a"), time.time() + 86_400
+    a, b, c, d = map(hash_client_id, "abcd")
+    arguments = tmp_path / "devices.sqlite", settings, [(a, 1.0), (b, expiry)]
+    expected = IssuerCounts(device_count=5, active_count=5, profile_count=4, active_profile_count=3)
+    with contextlib.closing(DeviceRegistry(*arguments)) as registry:
+        for name in "abce":
+            registry.admit_device(AttestedDevice(name), False, None)
+        for _ in range(2):
+            registry.record_profiles([(a, expiry), (b, 0.0), (c, expiry), (d, expiry)])
+        registry.admit_device(AttestedDevice("d"), False, None)
+        assert registry.count_devices() == expected
+    with contextlib.closing(DeviceRegistry(*arguments)) as registry:
+        assert registry.count_devices() == expected
+
+
+@pytest.mark.parametrize("entry", ["device:a", create_hash_entry(hash_client_id("a"))])
 async def test_revoked_profile_leaves_the_count(fleet, entry):
     for name in "ab":
         create_access_profile(fleet.directory, "device", name)
     await fleet.add_revocations(entry)
     await asyncio.to_thread(send_enrolled_count, fleet.directory / "key-holders")
+    assert count_enrolments(fleet.directory / "key-holders") == 1
+    create_access_profile(fleet.directory, "device", "a")
     assert count_enrolments(fleet.directory / "key-holders") == 1

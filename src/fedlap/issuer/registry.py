@@ -31,6 +31,7 @@ _SHARED_KEY_CHANGE_COUNT = 3
 _MAX_SHARED_ID_COUNT = 5
 _ROW_KEY_OFFSET = 2**63
 # upgraded_v2 has the rows that release 0.5.0 left in revoked_v1 and revoked.txt.
+# changed_profiles_v2 has what `record_profiles` received, which replaces the rows of the deployed list.
 # A device's `day` is that of its latest renewal, or 0 once it is revoked.
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -42,6 +43,7 @@ _SCHEMA = """
     CREATE TABLE IF NOT EXISTS keys_v2 (
         hash INTEGER PRIMARY KEY, key INTEGER, previous_key INTEGER, change_day INTEGER, change_count INTEGER
     );
+    CREATE TABLE IF NOT EXISTS changed_profiles_v2 (hash INTEGER PRIMARY KEY, expiry REAL);
     CREATE TABLE IF NOT EXISTS day_counts_v1 (day INTEGER PRIMARY KEY, count INTEGER);
     CREATE TABLE IF NOT EXISTS counters_v1 (id INTEGER PRIMARY KEY, content BLOB);
     CREATE TRIGGER IF NOT EXISTS count_enrolment AFTER INSERT ON devices_v1 BEGIN
@@ -72,6 +74,11 @@ _PROFILE_SCHEMA = """
         INSERT INTO profile_counts SELECT new.day, expiry, 1 FROM profiles WHERE hash = new.hash
         ON CONFLICT (day, expiry) DO UPDATE SET count = count + 1;
     END;
+"""
+_COUNT_PROFILES = """
+    INSERT INTO profile_counts SELECT day, expiry, ? * count(*)
+    FROM profiles CROSS JOIN devices_v1 USING (hash) WHERE {condition} GROUP BY day, expiry
+    ON CONFLICT (day, expiry) DO UPDATE SET count = count + excluded.count
 """
 
 
@@ -119,10 +126,8 @@ class DeviceRegistry:
             with self._connection:
                 rows = ((client_hash - _ROW_KEY_OFFSET, expiry) for client_hash, expiry in profiles)
                 self._connection.executemany("REPLACE INTO profiles VALUES (?, ?)", rows)
-                self._connection.execute(
-                    "INSERT INTO profile_counts SELECT day, expiry, count(*) "
-                    "FROM profiles CROSS JOIN devices_v1 USING (hash) GROUP BY day, expiry"
-                )
+                self._connection.execute("REPLACE INTO profiles SELECT * FROM changed_profiles_v2")
+                self._connection.execute(_COUNT_PROFILES.format(condition="true"), (1,))
             row = self._connection.execute("SELECT content FROM counters_v1").fetchone()
         self.counters = decode_message(row[0], Counters) if row else Counters()
         if self.counters.rate_debt:
@@ -195,6 +200,19 @@ class DeviceRegistry:
             counters.revoked_count += self._connection.executemany(statement, rows).rowcount
             if is_upgraded:
                 self._connection.executemany("INSERT OR IGNORE INTO upgraded_v2 VALUES (?)", rows)
+
+    def record_profiles(self, profiles: Iterable[tuple[int, float]]) -> None:
+        """Store the hashes and expiries of profiles that were issued, renewed or revoked."""
+        rows = list({client_hash - _ROW_KEY_OFFSET: expiry for client_hash, expiry in profiles}.items())
+        count_profile, execute_many = (
+            _COUNT_PROFILES.format(condition="hash = ?"),
+            self._connection.executemany,
+        )
+        with self._open_transaction():
+            execute_many(count_profile, ((-1, key) for key, _ in rows))
+            for table in ("profiles", "changed_profiles_v2"):
+                execute_many(f"REPLACE INTO {table} VALUES (?, ?)", rows)
+            execute_many(count_profile, ((1, key) for key, _ in rows))
 
     def list_revoked_hashes(self) -> tuple[Hashes, Hashes]:
         """Return all of them, and those that release 0.5.0 stored."""

@@ -11,7 +11,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge
 from fedlap.issuer.attestation import AttestationVerifier
 from fedlap.issuer.challenges import Challenges
 from fedlap.issuer.config import SETTINGS_FILE_NAME, IssuerCredentials, IssuerSettings, read_revoked_ids
-from fedlap.issuer.profiles import read_profile_list
+from fedlap.issuer.profiles import decode_profiles, read_profile_list
 from fedlap.issuer.registry import REGISTRY_FILE_NAME, DeviceRegistry
 from fedlap.issuer.reporter import Reporter
 from fedlap.protocol import issuer_messages as api
@@ -109,6 +109,7 @@ class Issuer:
             web.post(api.ENROLMENT_PATH, self._enrol_device, roles=PUBLIC),
             web.get(api.STATUS_PATH, self._send_status, roles=USER_ROLES),
             web.post(api.REVOKED_DEVICES_PATH, self._revoke_devices),
+            web.post(api.PROFILES_PATH, self._record_profiles),
             *create_monitoring_routes(
                 ISSUER_NAME, self.metrics, lambda: not self.reporter.find_renewal_problem()
             ),
@@ -161,6 +162,11 @@ class Issuer:
         await call_registry(registry.revoke_hashes, map(hash_client_id, message.client_ids))
         unknown_count = await call_registry(registry.count_unknown_devices, message.client_ids)
         return create_response(await self._get_status(unknown_count))
+
+    async def _record_profiles(self, request: web.Request) -> web.Response:
+        message = await read_message(request, api.ChangedProfiles, MAX_MESSAGE_SIZE_BYTES)
+        await self.reporter.call_registry(self._registry.record_profiles, decode_profiles(message.records))
+        return create_response(await self._get_status())
 
     async def _send_status(self, request: web.Request) -> web.Response:
         return create_response(await self._get_status())

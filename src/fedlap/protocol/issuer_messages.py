@@ -16,6 +16,7 @@ ENROLMENT_PATH = "/issuer/v1/enrolments"  # POST EnrolmentRequest -> EnrolmentRe
 # For whoever runs the issuer.
 STATUS_PATH = "/operator/v1/issuer"  # GET -> IssuerStatus
 REVOKED_DEVICES_PATH = "/operator/v1/issuer/revocations"  # POST RevokedDevices -> IssuerStatus
+PROFILES_PATH = "/operator/v1/issuer/profiles"  # POST ChangedProfiles -> IssuerStatus
 # At the key holders, for their issuer.
 COUNTS_PATH = "/key-holder/v1/issuer-counts"  # POST IssuerCounts -> the recorded IssuerCounts
 
@@ -88,6 +89,11 @@ class IssuerStatus(msgspec.Struct, frozen=True):
 
 class RevokedDevices(Message, frozen=True):
     client_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_BATCH_LENGTH)]
+
+
+class ChangedProfiles(Message, frozen=True):
+    records: bytes
+    """Of issuer.profiles.encode_profiles."""
 
 
 def create_statement(issuer_url: str, scopes: Iterable[Scope], challenge: str) -> bytes:

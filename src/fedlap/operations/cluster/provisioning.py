@@ -23,7 +23,11 @@ from fedlap.operations.cluster.node_certificates import (
 from fedlap.operations.cluster.topology import TOPOLOGY_FILE_NAME, Topology, read_topology_file
 from fedlap.operations.custody.key_holder_access import Enroller, KeyHolderGrant, create_grant
 from fedlap.operations.enrolment.enrolment_registry import list_revocations, load_enrolments
-from fedlap.operations.enrolment.enrolment_report import UNSENT_COUNT_WARNING, send_enrolments
+from fedlap.operations.enrolment.enrolment_report import (
+    UNSENT_COUNT_WARNING,
+    send_changed_profiles,
+    send_enrolments,
+)
 from fedlap.operations.enrolment.issuer_files import (
     PartyDefinition,
     validate_issuer_files,
@@ -373,7 +377,12 @@ class ProfileIssuer:
 
 
 def send_enrolled_count(directory: Path) -> bool:
-    """Return whether the key holders have the count. On loopback they read it from `directory`."""
+    """Return whether the key holders have the count. On loopback they read it from `directory`.
+
+    Their issuer gets the changed profiles.
+    """
+    if has_topology(directory) and (path := find_issuer(directory)):
+        send_changed_profiles(directory, path, load_authority(get_issuer_owner(directory)))
     if not has_topology(directory) or load_topology(directory).is_loopback:
         return True
     return send_enrolments(directory, directory / OPERATOR_PROFILE_NAME)

@@ -11,8 +11,9 @@ from fedlap.operations.cluster.topology import TOPOLOGY_FILE_NAME, read_topology
 from fedlap.operations.os_errors import FileError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
+from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.runtime.config import NODE_FILE_NAME, update_node_settings
-from fedlap.security.generations import list_lookup_keys
+from fedlap.security.generations import HASH_PREFIX, create_hash_entry, list_lookup_keys
 from fedlap.security.tokens import TokenClaims
 from fedlap.storage.durable import SECRET_FILE_MODE
 from fedlap.storage.locks import wait_for_directory_lock
@@ -24,14 +25,18 @@ _TABLES = (
     "credentials_v1 (client_id TEXT, token_id TEXT, expiry REAL, PRIMARY KEY (client_id, token_id))",
     "revocations_v1 (entry TEXT PRIMARY KEY)",
     "recorded_chunks_v2 (id TEXT PRIMARY KEY)",
+    "unsent_expiries_v2 (id TEXT PRIMARY KEY, expiry REAL)",  # The changes that an issuer has not received.
     # These two summarise the others, so that a change costs nothing that grows with the fleet.
     "expiry_counts_v2 (expiry REAL PRIMARY KEY, client_count INTEGER)",
     "row_counts_v2 (kind TEXT PRIMARY KEY, row_count INTEGER)",
 )
 _SCHEMA_VERSION = 2
 # The last expiry is NULL for a client from before release 0.4.0, which recorded no credentials.
-_LAST_EXPIRY = """
-    CASE WHEN 'subject:' || id IN revocations_v1 OR 'device:' || id IN revocations_v1 THEN 0 ELSE (
+_LAST_EXPIRY = f"""
+    CASE WHEN 'subject:' || id IN revocations_v1 OR 'device:' || id IN revocations_v1
+        OR EXISTS (SELECT 1 FROM revocations_v1 WHERE entry GLOB '{HASH_PREFIX}*')
+        AND hash_entry(id) IN revocations_v1
+    THEN 0 ELSE (
         SELECT max(CASE WHEN 'token:' || token_id IN revocations_v1 THEN 0 ELSE expiry END)
         FROM credentials_v1 WHERE client_id = id
     ) END
@@ -61,6 +66,7 @@ def _open_registry(directory: Path) -> Iterator[sqlite3.Connection]:
             connection.execute("PRAGMA synchronous = EXTRA")  # Also syncs the journal's deletion, the commit.
             for table in _TABLES:
                 connection.execute(f"CREATE TABLE IF NOT EXISTS {table} WITHOUT ROWID")
+            connection.create_function("hash_entry", 1, _create_client_hash_entry)
             _migrate_registry(connection)
             yield connection
     except sqlite3.OperationalError as error:  # A lock's timeout, a permission, a full disk or an I/O error.
@@ -71,6 +77,10 @@ def _open_registry(directory: Path) -> Iterator[sqlite3.Connection]:
             "repeat each `fedlap key-holder enrol` and `key-holder revoke` that it lacks; until then, "
             "the default fleet_size omits new clients"
         ) from error
+
+
+def _create_client_hash_entry(client_id: str) -> str:
+    return create_hash_entry(hash_client_id(client_id))
 
 
 def _migrate_registry(connection: sqlite3.Connection) -> None:
@@ -113,6 +123,19 @@ def iterate_client_expiries(directory: Path) -> Iterator[tuple[str, float]]:
             )
 
 
+def list_unsent_expiries(directory: Path, limit: int) -> list[tuple[str, float]]:
+    """Return up to `limit` of the items of iterate_client_expiries that have changed."""
+    if not (directory / _REGISTRY_FILE_NAME).exists():
+        return []
+    with _open_registry(directory) as connection:
+        return connection.execute("SELECT * FROM unsent_expiries_v2 LIMIT ?", (limit,)).fetchall()
+
+
+def record_sent_expiries(directory: Path, expiries: Iterable[tuple[str, float]]) -> None:
+    with _open_registry(directory) as connection, connection:
+        connection.executemany("DELETE FROM unsent_expiries_v2 WHERE id = ? AND expiry = ?", expiries)
+
+
 def _summarise_registry(connection: sqlite3.Connection) -> EnrolledCount:
     row_counts = dict(connection.execute("SELECT * FROM row_counts_v2"))
     now, groups = time.time(), dict[int, tuple[float, int]]()
@@ -130,9 +153,12 @@ def _summarise_registry(connection: sqlite3.Connection) -> EnrolledCount:
 
 @contextlib.contextmanager
 def _change_registry(
-    directory: Path, client_ids: Iterable[str], token_ids: Iterable[str] = ()
+    directory: Path,
+    client_ids: Iterable[str],
+    token_ids: Iterable[str] = (),
+    hash_entries: Collection[str] = (),
 ) -> Iterator[sqlite3.Connection]:
-    """Count `client_ids` and the holders of `token_ids` anew, and write the summary to each node.toml."""
+    """Count the clients that the arguments name anew, and write the summary to each node.toml."""
     (directory / _REGISTRY_FILE_NAME).touch(SECRET_FILE_MODE)
     with wait_for_directory_lock(directory), _open_registry(directory) as connection, connection:
         connection.execute("CREATE TEMPORARY TABLE changed (id TEXT PRIMARY KEY) WITHOUT ROWID")
@@ -141,9 +167,18 @@ def _change_registry(
             "INSERT OR IGNORE INTO changed SELECT client_id FROM credentials_v1 WHERE token_id = ?",
             zip(token_ids),
         )
+        if hash_entries:
+            rows = connection.execute("SELECT id FROM clients_v1")
+            hashed_rows = [row for row in rows if _create_client_hash_entry(row[0]) in hash_entries]
+            connection.executemany("INSERT OR IGNORE INTO changed VALUES (?)", hashed_rows)
         connection.execute(_COUNT_EXPIRIES.format(source="changed"), (-1,))
         yield connection
         connection.execute(_COUNT_EXPIRIES.format(source="changed"), (1,))
+        connection.execute(
+            f"REPLACE INTO unsent_expiries_v2 SELECT id, ifnull({_LAST_EXPIRY}, ?) FROM changed "
+            "WHERE id || '' IN clients_v1",
+            (math.inf,),
+        )
         connection.execute("DELETE FROM expiry_counts_v2 WHERE client_count = 0")
         enrolled = _summarise_registry(connection)
         if not enrolled.count:  # A revocation may have replaced a lost registry with an empty one.
@@ -190,7 +225,8 @@ def record_revocation(directory: Path, *entries: str, chunk_ids: Iterable[str] =
         [entry.partition(":")[2] for entry in (*subjects, *others) if entry.startswith(prefixes)]
         for prefixes in (("subject:", "device:"), "token:")
     )
-    with _change_registry(directory, client_ids, token_ids) as connection:
+    hash_entries = {entry for entry in others if entry.startswith(HASH_PREFIX)}
+    with _change_registry(directory, client_ids, token_ids, hash_entries) as connection:
         _insert_rows(connection, "subject", list(zip(subjects)))
         _insert_rows(connection, "other", list(zip(others)))
         connection.executemany("INSERT OR IGNORE INTO recorded_chunks_v2 VALUES (?)", zip(chunk_ids))

@@ -1,21 +1,31 @@
-"""Sends the enrolment registry's summary to running key holders, and records their revocations in it."""
+"""Sends the enrolment registry's changes to running key holders and their issuer, and records revocations."""
 
 import asyncio
+import logging
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from fedlap.issuer.profiles import encode_profiles
 from fedlap.operations.enrolment.enrolment_registry import (
     list_recorded_chunk_ids,
+    list_unsent_expiries,
     load_enrolments,
     record_revocation,
+    record_sent_expiries,
 )
+from fedlap.operations.enrolment.issuer_files import call_issuer
 from fedlap.operations.operator_client import ADVISORY_TIMEOUT_SECONDS, open_operator_client
 from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.issuer_messages import PROFILES_PATH, ChangedProfiles
+from fedlap.protocol.revocation_messages import MAX_BATCH_LENGTH
+from fedlap.security.authority import Authority
 
 UNSENT_COUNT_WARNING = (
     "The key holders did not answer. They learn the number of enrolled clients when their "
     "directories are copied, or from `fedlap key-holder status`."
 )
+
+logger = logging.getLogger(__name__)
 
 
 def send_enrolments(directory: Path, profile_path: Path) -> bool:
@@ -33,6 +43,28 @@ def send_enrolments(directory: Path, profile_path: Path) -> bool:
     except (FedlapError, TimeoutError):
         return False
     return True
+
+
+def send_changed_profiles(directory: Path, issuer_directory: Path, authority: Authority) -> None:
+    """Tell the issuer which clients the key holders of `directory` count. An event loop may be running."""
+
+    async def send_batches() -> None:
+        while expiries := list_unsent_expiries(directory, MAX_BATCH_LENGTH):
+            message = ChangedProfiles(encode_profiles(expiries))
+            await call_issuer(
+                issuer_directory, authority, "POST", PROFILES_PATH, message, ADVISORY_TIMEOUT_SECONDS
+            )
+            record_sent_expiries(directory, expiries)
+
+    try:
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(asyncio.run, send_batches()).result()
+    except FedlapError as error:
+        logger.warning(
+            "The issuer lacks the latest profiles, so a device that it also enrols counts twice in "
+            "the default fleet_size until `fedlap key-holder status` reaches it: %s",
+            error,
+        )
 
 
 async def record_missing_revocations(directory: Path, profile_path: Path) -> None:

@@ -1,4 +1,4 @@
-"""Generates an issuer's keys and certificate from the directories of the parties that it serves."""
+"""Generates an issuer's keys and certificate from the directories of its parties, and uses them."""
 
 import contextlib
 from collections.abc import Mapping
@@ -18,15 +18,16 @@ from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holder_access import create_enrolment
 from fedlap.operations.enrolment.enrolment_registry import iterate_client_expiries
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.issuer_messages import Scope
+from fedlap.protocol.issuer_messages import IssuerStatus, Scope
 from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.security.authority import Authority, derive_issuer_key
 from fedlap.security.certificates import issue_certificate
 from fedlap.security.machines import ISSUER_NAME
-from fedlap.security.tokens import TokenKey
+from fedlap.security.tokens import TokenIssuer, TokenKey
 from fedlap.storage.durable import SECRET_FILE_MODE, write_output_files
 from fedlap.storage.toml_files import load_toml_file, write_toml_file
+from fedlap.transport.http_client import HttpClient, create_client_context
 
 
 class PartyDefinition(NamedTuple):
@@ -53,6 +54,17 @@ def get_certificate_files(directory: Path) -> _CertificateFiles:
 def build_issuer_bundle(directory: Path, authority: Authority) -> str:
     """Return the authorities that verify the issuer in `directory`."""
     return build_trust_bundle([get_certificate_files(directory)], authority)
+
+
+async def call_issuer(
+    directory: Path, authority: Authority, method: str, path: str, message: object, timeout_seconds: float
+) -> IssuerStatus:
+    """Send a request to the issuer that runs from `directory`, or from a copy of it."""
+    url = load_toml_file(directory / SETTINGS_FILE_NAME, IssuerSettings).url + path
+    key = load_toml_file(directory / CREDENTIALS_FILE_NAME, IssuerCredentials).administration_key
+    token = TokenIssuer(key).issue_token("operator", "operator", 86_400)
+    async with HttpClient(create_client_context(build_issuer_bundle(directory, authority)), token) as http:
+        return await http.request_json(method, url, message, IssuerStatus, timeout_seconds=timeout_seconds)
 
 
 def _read_host(directory: Path, settings: IssuerSettings | None = None) -> str:

@@ -17,7 +17,7 @@ from fedlap.operations.cluster import provisioning
 from fedlap.operations.cluster.addresses import choose_listen_host
 from fedlap.operations.cluster.host_names import normalise_url, parse_address
 from fedlap.operations.enrolment.client_lists import validate_device_name
-from fedlap.operations.enrolment.issuer_files import build_issuer_bundle, validate_issuer_files
+from fedlap.operations.enrolment.issuer_files import build_issuer_bundle, call_issuer, validate_issuer_files
 from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -28,11 +28,10 @@ from fedlap.security.certificates import encode_certificates
 from fedlap.security.generations import DEVICE_PREFIX
 from fedlap.security.machines import ISSUER_NAME
 from fedlap.security.pem_files import read_certificates, read_public_keys
-from fedlap.security.tokens import TokenIssuer, load_public_key
+from fedlap.security.tokens import load_public_key
 from fedlap.storage.durable import write_output_files
 from fedlap.storage.toml_files import convert_document, load_toml_file, read_toml_file, write_toml_file
 from fedlap.transport.config import BootstrapFile, IssuerAddress, KeyHolderSection, OperatorSection
-from fedlap.transport.http_client import HttpClient, create_client_context
 
 _PORT_OFFSETS = {"token": 29, "credential": 28}
 _TIMEOUT_SECONDS = 20.0
@@ -246,16 +245,8 @@ def _record_revoked_ids(directory: Path, client_ids: Sequence[str]) -> None:
     write_output_files({path / config.REVOKED_FILE_NAME: "".join(f"{line}\n" for line in lines).encode()})
 
 
-def _load_credentials(directory: Path) -> config.IssuerCredentials:
-    return load_toml_file(find_issuer_directory(directory) / CREDENTIALS_FILE_NAME, config.IssuerCredentials)
-
-
 async def _call_issuer(directory: Path, method: str, path: str, message: object = None) -> api.IssuerStatus:
-    address = _load_address(directory)
-    token = TokenIssuer(_load_credentials(directory).administration_key).issue_token(
-        "operator", "operator", 86_400
+    authority = provisioning.load_authority(provisioning.get_issuer_owner(directory))
+    return await call_issuer(
+        find_issuer_directory(directory), authority, method, path, message, _TIMEOUT_SECONDS
     )
-    async with HttpClient(create_client_context(address.ca_certificate), token) as http:
-        return await http.request_json(
-            method, address.url + path, message, api.IssuerStatus, timeout_seconds=_TIMEOUT_SECONDS
-        )
