@@ -10,7 +10,8 @@ The issuer's directory gets `profiles.bin`, with the hash and the expiry of each
 for the default `fleet_size` and for `new_count`. Leaving those devices out of the issuer's count would have been simpler, but the key holders round expiries down, and would have counted them nowhere for up to a month.
 
 At first the issuer learnt of later profiles only from a deployment. Now the registry also lists each client whose expiry has changed, until a command that reports the count has sent it to the issuer, which stores it.
-A silent issuer causes a warning, and `key-holder status` sends the rest. An issuer that loses its disk has only the deployed list again, until `issuer set`.
+A silent issuer causes a warning, and `key-holder status` sends the rest.
+**Still open:** an issuer that loses its disk has only the deployed list again, until `issuer set`. An expected failure shows it.
 
 The registry also ignored `device:#HASH`, the form in which 0.5.0's issuer holds revocations. It now hashes its ids if it has such an entry.
 

@@ -77,14 +77,14 @@ class Fleet:
 
     @contextlib.asynccontextmanager
     async def run_issuer(self, **settings):
-        async def has_started():
-            with contextlib.suppress(UnavailableError):
-                return "cannot check yet" not in str((await self.get_status()).problems)
-
         issuers.configure_issuer(self.directory, **settings)
         async with run_tasks([run_issuer(self.issuer_directory)]):
-            await wait_until(has_started)
+            await wait_until(self.has_issuer_started)
             yield
+
+    async def has_issuer_started(self):
+        with contextlib.suppress(UnavailableError):
+            return "cannot check yet" not in str((await self.get_status()).problems)
 
     def delete_issuer_state(self):
         shutil.rmtree(self.issuer_directory / "data", ignore_errors=True)

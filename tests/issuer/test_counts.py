@@ -11,7 +11,7 @@ import pytest
 
 from fedlap.issuer.attestation import AttestedDevice
 from fedlap.issuer.config import IssuerSettings
-from fedlap.issuer.profiles import write_profile_list
+from fedlap.issuer.profiles import read_profile_list, write_profile_list
 from fedlap.issuer.registry import DeviceRegistry
 from fedlap.issuer.server import run_issuer
 from fedlap.operations.cluster.provisioning import ProfileIssuer, create_access_profile, send_enrolled_count
@@ -109,6 +109,27 @@ async def test_profile_that_is_issued_after_the_deployment_counts_once(fleet, ca
     async with run_tasks([run_issuer(fleet.issuer_directory)]):
         await wait_until(lambda: is_sent(fleet.directory / "key-holders"))
         await fleet.wait_for_enrolled_count(4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost disk had the later profile")
+async def test_later_profile_counts_once_after_the_loss_of_the_issuer_s_disk(fleet):
+    directory, data_directory = fleet.directory / "key-holders", fleet.issuer_directory / "data"
+    async with fleet.run_issuer():
+        create_access_profile(fleet.directory, "device", "a")
+        await wait_until(lambda: is_sent(directory))
+    shutil.rmtree(data_directory)
+    async with run_tasks([run_issuer(fleet.issuer_directory)]):
+        await wait_until(fleet.has_issuer_started)
+        await fleet.enrol_device("a")
+        await wait_until(lambda: is_sent(directory))
+    settings, profiles = (
+        issuers.load_issuer_settings(fleet.directory),
+        read_profile_list(fleet.issuer_directory),
+    )
+    with contextlib.closing(
+        DeviceRegistry(data_directory / "devices.sqlite", settings, profiles)
+    ) as registry:
+        assert registry.count_devices().active_profile_count == 1
 
 
 async def is_sent(directory):
