@@ -11,6 +11,7 @@ import pytest
 from fedlap.aggregator.seal.tree import choose_children
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.coordinator.links.verdict import LEADER_ID, divide_remote_sample
+from fedlap.coordinator.scheduling.planner import compute_stall_timeout
 from fedlap.protocol.seal_messages import PARTIAL_SUM_PATH, REDUCE_PATH
 from fedlap.replication.leadership import Leadership
 from fedlap.transport.http_client import HttpClient
@@ -142,6 +143,31 @@ def test_the_loss_of_the_leader_s_site_costs_less_than_a_round(fault, coordinato
 
     settings = dataclasses.replace(SETTINGS, coordinator_count=coordinator_count)
     assert run_simulation(run_schedule, settings=settings).checker.violations == []
+
+
+@pytest.mark.xfail(strict=True, reason="the probe starts only after the slow aggregators' first answers")
+@pytest.mark.parametrize("seed", [2, 4])
+def test_a_new_leader_probes_slow_aggregators_while_it_awaits_their_first_answers(seed):
+    async def run_schedule(cluster):
+        def get_first_log_time(text):
+            return min(float(line.split()[0]) for line in cluster.log_lines if text in line)
+
+        await cluster.start()
+        leader, resumed = await cluster.wait_for_step("seal.frozen", 3)
+        cluster.log_lines.clear()
+        async with contextlib.AsyncExitStack() as stack:
+            for host in cluster.list_hosts(("coordinator", "aggregator", "key-holder")):
+                if cluster.network.get_site(host.name) == cluster.network.get_site(leader.name):
+                    await stack.enter_async_context(slow_to_other_sites(cluster, host))
+            resumed.set()
+            await cluster.wait_for_version(3)
+        eviction_seconds = get_first_log_time("is evicted") - get_first_log_time(" answers")
+        assert eviction_seconds < 1.5 * compute_stall_timeout(SETTINGS.train_seconds)
+        status = await cluster.get_status()
+        assert max(list_periods(status)) < 2 * SETTINGS.train_seconds
+        assert status.history[2].counted_count == SETTINGS.clients_per_round
+
+    assert run_simulation(run_schedule, seed, SETTINGS).checker.violations == []
 
 
 @pytest.mark.parametrize("fault", [faults.kill, cut_from_other_sites])
