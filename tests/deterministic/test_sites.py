@@ -145,7 +145,6 @@ def test_the_loss_of_the_leader_s_site_costs_less_than_a_round(fault, coordinato
     assert run_simulation(run_schedule, settings=settings).checker.violations == []
 
 
-@pytest.mark.xfail(strict=True, reason="the probe starts only after the slow aggregators' first answers")
 @pytest.mark.parametrize("seed", [2, 4])
 def test_a_new_leader_probes_slow_aggregators_while_it_awaits_their_first_answers(seed):
     async def run_schedule(cluster):

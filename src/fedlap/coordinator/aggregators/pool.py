@@ -36,6 +36,8 @@ class LiveAggregator:
     answered_at: float
     silent_at: float
     """The end of its latest long pause between two answers."""
+    initial_transferred_bytes: int = 0
+    """`status.transferred_bytes` of its first answer."""
     arrivals: dict[tuple[str, int], list[str]] = dataclasses.field(default_factory=dict)
     """By job id and round, in the order of status.rounds."""
     merging_ids: set[str] = dataclasses.field(default_factory=set)
@@ -151,6 +153,11 @@ class AggregatorPool:
             self._loss_times[key] > start_time and self.registry.may_be_running(key)
             for key in self._unheard_ids
         )
+
+    def list_unheard_addresses(self, max_age_seconds: float) -> list[AggregatorAddress]:
+        """Return the aggregators that never answered this leader, but registered within `max_age_seconds`."""
+        addresses = (self.registry.get_address(key, max_age_seconds) for key in sorted(self._unheard_ids))
+        return list(filter(None, addresses))
 
     def list_addresses(self) -> tuple[AggregatorAddress, ...]:
         draining_ids, shares = self.draining_ids, self._compute_site_shares()
@@ -281,7 +288,7 @@ class AggregatorPool:
             self._unheard_ids.discard(node_id)
             address = replace(address, incarnation=status.incarnation)
             item = self.connected[node_id] = LiveAggregator(
-                address, status, self.answered_at, self.answered_at
+                address, status, self.answered_at, self.answered_at, status.transferred_bytes
             )
             if node_id in self.evictions and self.evictions[node_id].incarnation != status.incarnation:
                 self.readmit_aggregator(node_id)

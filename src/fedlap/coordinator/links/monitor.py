@@ -23,6 +23,7 @@ from fedlap.coordinator.links.verdict import (
     count_optional_evictions,
     divide_remote_sample,
 )
+from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.node_messages import JobProgress
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.protocol.probe_messages import ProbeRequest
@@ -39,6 +40,10 @@ _UPLOAD_SHARE = 1 / 8
 _CHECK_SAMPLE_BYTES_PER_UPDATE = 512
 _CONNECTION_TIMEOUT_SECONDS = 1.0
 _SILENCE_SHARE = 1 / 3
+# A probe starts if an aggregator has not answered a new leader within this share of the stall timeout.
+_FIRST_ANSWER_SHARE = 1 / 4
+# It includes those that have registered within this many stall timeouts. A slow link delays registrations.
+_RECENT_REGISTRATION_TIMEOUTS = 2
 _POLL_SECONDS = 0.25
 _SLOW_REPLICATION_TIMEOUTS = 2
 # An aggregator's nth eviction or failed readmission in a row lasts 2^(n-1) - 1 stall timeouts, up to this.
@@ -99,6 +104,7 @@ class LinkMonitor:
         pool = self._pool
         lagging: set[tuple[str, _RoundKey]] = set()
         probed: set[tuple[str, _RoundKey]] = set()
+        await self._probe_unheard_aggregators()
         while True:
             await self._requested.wait_until(lambda: self._is_probe_requested, pool.timeout_seconds / 2)
             members = pool.live
@@ -121,6 +127,27 @@ class LinkMonitor:
                 }
                 is_optional = not (is_seal_blocked or self._is_probe_requested)
                 self._evict_aggregators(failed_links, members, min_timeouts, is_optional)
+
+    async def _probe_unheard_aggregators(self) -> None:
+        """Every round waits for the first answers, so the probe of a slow link must overlap with them."""
+        pool, start_time = self._pool, time.monotonic()
+        while time.monotonic() < start_time + _FIRST_ANSWER_SHARE * pool.timeout_seconds:
+            if await self._requested.wait_until(lambda: self._is_probe_requested, _POLL_SECONDS):
+                return
+        members = pool.live
+        unheard = pool.list_unheard_addresses(_RECENT_REGISTRATION_TIMEOUTS * pool.timeout_seconds)
+        if not (members and unheard):
+            return
+        probe = await self._probe_aggregators(members, _get_addresses(members, unheard), unheard)
+        # One without an answer or a registration since the takeover is down, which needs no eviction.
+        silent_ids = {
+            item.node_id
+            for item in unheard
+            if item.node_id not in pool.connected
+            and pool.registry.get_address(item.node_id, time.monotonic() - start_time) is None
+        }
+        links = {key: error for key, error in probe.find_faulty_links().items() if silent_ids.isdisjoint(key)}
+        self._evict_aggregators(links, members, unheard=[x for x in unheard if x.node_id not in silent_ids])
 
     async def _watch_key_holders(self) -> None:
         pool, key_holders = self._pool, self._key_holders
@@ -191,18 +218,22 @@ class LinkMonitor:
         return leader_id is None or (node_id, leader_id) not in probe.find_faulty_links(leader_id)
 
     async def _probe_aggregators(
-        self, members: Mapping[str, LiveAggregator], subject_ids: Collection[str]
+        self,
+        members: Mapping[str, LiveAggregator],
+        subject_ids: Collection[str],
+        unheard: Collection[AggregatorAddress] = (),
     ) -> Probe:
-        """Measure the links of `members` that have one of `subject_ids` at an end."""
-        statuses, urls = [member.status for member in members.values()], _get_urls(members)
+        """Measure the links of `members` and `unheard` that have one of `subject_ids` at an end."""
+        statuses, addresses = [member.status for member in members.values()], _get_addresses(members, unheard)
+        urls = {node_id: address.url for node_id, address in addresses.items()}
         spool_bytes = max(
             sum(job.spool_bytes for job in self._list_timed_jobs(item)) for item in members.values()
         )
         upload_bytes = min(_UPLOAD_SHARE * spool_bytes, MAX_UPLOAD_SAMPLE_BYTES)
-        size_bytes = int(max(self._compute_seal_sample_size(members), upload_bytes) / len(members))
+        size_bytes = int(max(self._compute_seal_sample_size(members), upload_bytes) / len(urls))
         # The eviction of a busy aggregator would overload the others, so it gets twice the time.
         is_busy = any(item.busy_share >= BUSY_SHARE_RANGE[0] for item in statuses)
-        sites = {LEADER_ID: self._site} | {key: member.address.site for key, member in members.items()}
+        sites = {LEADER_ID: self._site} | {key: address.site for key, address in addresses.items()}
 
         def create_request(source_id: str) -> ProbeRequest:
             target_ids = (urls.keys() if source_id in subject_ids else set(subject_ids)) - {source_id}
@@ -213,9 +244,9 @@ class LinkMonitor:
                 target_urls, size_bytes, self._pool.timeout_seconds * (1 + is_busy), remote_sizes
             )
 
-        requests = {node_id: create_request(node_id) for node_id in members}
+        requests = {node_id: create_request(node_id) for node_id in urls}
         # One failed link to an evicted aggregator says nothing about the leader.
-        run_probe = self._run_probe if len(subject_ids) == len(members) else self._prober.probe_links
+        run_probe = self._run_probe if len(subject_ids) == len(urls) else self._prober.probe_links
         return await run_probe(create_request(LEADER_ID), requests, urls)
 
     async def _probe_key_holders(self, members: Mapping[str, LiveAggregator], timeout_seconds: float) -> None:
@@ -302,10 +333,15 @@ class LinkMonitor:
         members: Mapping[str, LiveAggregator],
         min_timeouts: int = 0,
         is_optional: bool = False,
+        unheard: Collection[AggregatorAddress] = (),
     ) -> None:
         # A member that was lost meanwhile still counts, or one on a congested link would never be evicted.
-        pool = self._pool
-        update_counts = {key: item.update_count for key, item in members.items() if key not in pool.evictions}
+        pool, addresses = self._pool, _get_addresses(members, unheard)
+        update_counts = {
+            key: members[key].update_count if key in members else 0
+            for key in addresses
+            if key not in pool.evictions
+        }
         links = {
             link: error for link, error in failed_links.items() if pool.evictions.keys().isdisjoint(link)
         }
@@ -313,7 +349,7 @@ class LinkMonitor:
         max_count = count_optional_evictions(len(update_counts), len(pool.evictions)) if is_optional else None
         for node_id, reason in evictions[:max_count]:
             self._schedule_readmission(node_id, min_timeouts)
-            pool.evict_aggregator(members[node_id].address, reason)
+            pool.evict_aggregator(addresses[node_id], reason)
             # What failed during the probe had the cause that is now removed.
             self._is_probe_requested, self._seal_failures = False, {}
 
@@ -328,6 +364,12 @@ class LinkMonitor:
 
 def _get_urls(members: Mapping[str, LiveAggregator]) -> dict[str, str]:
     return {node_id: member.address.url for node_id, member in members.items()}
+
+
+def _get_addresses(
+    members: Mapping[str, LiveAggregator], unheard: Collection[AggregatorAddress]
+) -> dict[str, AggregatorAddress]:
+    return {key: member.address for key, member in members.items()} | {item.node_id: item for item in unheard}
 
 
 def _find_lagging_rounds(aggregators: Mapping[str, LiveAggregator]) -> set[tuple[str, _RoundKey]]:

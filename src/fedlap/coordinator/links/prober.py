@@ -58,9 +58,9 @@ class Prober:
         replies = (run_until_first_exit(probe_from(key), wait_until_unreachable(key)) for key in requests)
         await asyncio.gather(probe_from_leader(), *replies)
         transferred_bytes = {
-            node_id: item.status.transferred_bytes - initial_bytes[node_id]
+            node_id: item.status.transferred_bytes
+            - initial_bytes.get(node_id, item.initial_transferred_bytes)
             for node_id, item in self._pool.connected.items()
-            if node_id in initial_bytes
         }
         return Probe(results, own_request.timeout_seconds, find_loaded_ids(transferred_bytes))
 
