@@ -111,6 +111,21 @@ async def fill_a_disk_of_another_lineage():
     return cluster.violations
 
 
+async def delay_the_records_of_a_follower():
+    cluster, _, (slow, _) = await start_cluster(3)
+    handle_request = slow.participant.replica.handle_request
+
+    async def drop_records(request):
+        if isinstance(request, Accept):
+            raise UnavailableError("the request is lost")
+        return await handle_request(request)
+
+    slow.participant.replica.handle_request = drop_records
+    await asyncio.sleep(20.0)
+    del slow.participant.replica.handle_request
+    return await finish_schedule(cluster)
+
+
 async def deliver_a_late_accept_after_the_deletion():
     """The record of that Accept references a deleted blob, which no peer has any more."""
     cluster, leader, (full, _) = await start_cluster(3)
@@ -131,6 +146,7 @@ SCHEDULES_BY_MUTATION = {
     "uncommitted_record_supersedes": fill_the_followers_during_a_write,
     "earlier_record_supersedes": fill_a_disk_beside_an_outdated_peer,
     "other_lineage_supersedes": fill_a_disk_of_another_lineage,
+    "disk_with_space_deletes": delay_the_records_of_a_follower,
     "superseded_blob_counts_as_stored": deliver_a_late_accept_after_the_deletion,
 }
 
@@ -140,7 +156,7 @@ def test_directed_schedule_passes_and_catches_its_mutation(name):
     assert not run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
     with apply_mutation(DELETION_MUTATIONS[name]):
         violations = run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
-    assert any("no commit has released" in item or "without its blobs" in item for item in violations)
+    assert any("was deleted although" in item or "without its blobs" in item for item in violations)
 
 
 @pytest.mark.xfail(strict=True, reason="recovery copies the highest record, although it is not committed")

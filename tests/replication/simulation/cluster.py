@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from fedlap.replication.environment import Membership
 from fedlap.replication.leadership import LeadershipLostError
+from fedlap.replication.messages import EMPTY_RECORD
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
 from fedlap.replication.shutdown import prepare_stop
@@ -48,6 +49,9 @@ class Machine:
 
     def start_process(self):
         self.process = Process(asyncio.get_running_loop())
+        self.start_position = self.cluster.committed_position
+        self.has_refused_write = False
+        """The disk has returned ENOSPC since this process started or stored its record."""
         disk = SimulatedDisk(self, self.process)
         replica = Replica(self.membership, disk, SimulatedNetwork(self, self.process, disk))
         self.participant = Participant(replica, lambda seconds: None)
@@ -123,7 +127,7 @@ class Machine:
                 if replica.is_blob_needed(digest) or not self.is_collecting_garbage:
                     continue
                 if self.image.blobs.pop(digest, None) and digest in replica.superseded_blobs:
-                    self.cluster.check_superseded_blob(self.image, digest)
+                    self.cluster.check_superseded_blob(self, digest)
             previous_blobs = list(replica.live_blobs)
 
         while True:
@@ -149,6 +153,8 @@ class Cluster:
         """By position: the payloads that a replica would have put into a backup."""
         self.record_holders = defaultdict(set)
         """By record: the machines that have ever stored it."""
+        self.reported_commits = set()
+        """The records that a replica knew to be committed when it answered a request."""
         self.observe_reply = lambda machine, request: None
         self.observe_stage_change = lambda machine: None
         self.tolerated_count = replica_count // 2
@@ -220,22 +226,45 @@ class Cluster:
             record = machine.participant.replica.committed_record
             if self.known_commits.setdefault(record.position, record.payload) != record.payload:
                 self.violations.append(f"position {record.position} was committed with two payloads")
-        if not all(image.has_intact_blobs() for image in images):
-            self.violations.append("a replica stored a record without its blobs")
+        for image in images:
+            if missing_blobs := image.list_missing_blobs():
+                if not (missing_blobs <= image.superseded_blobs and self._is_outdated(image, missing_blobs)):
+                    self.violations.append("a replica stored a record without its blobs")
 
-    def check_superseded_blob(self, image, digest):
-        """A record may lose a blob only to a later one that a majority of the disks has stored."""
+    def _is_outdated(self, image, missing_blobs):
+        """Return whether all but a minority of the undamaged disks have a later record without the blobs."""
+        unsafe_count = sum(
+            machine.image.record.position <= image.record.position
+            or not missing_blobs.isdisjoint(list_live_blobs(machine.image.record.links))
+            for machine in self.machines.values()
+            if not machine.is_damaged
+        )
+        return unsafe_count <= self.tolerated_count
+
+    def check_superseded_blob(self, machine, digest):
+        """Only a full disk may delete a blob of its record, and only after a later commit without it.
+
+        A disk without a record may have held any commit from before its process started.
+        """
         self.event_counts["superseded_blob"] += 1
-        if digest in list_live_blobs(image.record.links):
-            if not any(
-                record.lineage.id == image.record.lineage.id
-                and record.position > image.record.position
-                and len(holders) > self.tolerated_count
-                and digest not in list_live_blobs(record.links)
-                for record, holders in self.record_holders.items()
-            ):
-                self.violations.append(f"blob {digest} was deleted although no commit has released it")
-            image.superseded_blobs |= {digest}
+        image = machine.image
+        is_empty = image.record == EMPTY_RECORD
+        if not (is_empty or digest in list_live_blobs(image.record.links)):
+            return
+        if not machine.has_refused_write:
+            self.violations.append(f"blob {digest} was deleted although its disk had refused no write")
+        if not any(
+            (
+                record.position >= machine.start_position
+                if is_empty
+                else record.lineage.id == image.record.lineage.id and record.position > image.record.position
+            )
+            and len(self.record_holders[record]) > self.tolerated_count
+            and digest not in list_live_blobs(record.links)
+            for record in self.reported_commits
+        ):
+            self.violations.append(f"blob {digest} was deleted although no commit has released it")
+        image.superseded_blobs |= {digest}
 
     def check_overwrite(self, image, new):
         old = image.record

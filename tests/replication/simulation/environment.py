@@ -39,8 +39,10 @@ class DiskImage:
         return replace(self, blobs=dict(self.blobs))
 
     def has_intact_blobs(self):
-        live_blobs = set(list_live_blobs(self.record.links)) - self.superseded_blobs
-        return all(self.blobs.get(digest) for digest in live_blobs)
+        return not self.list_missing_blobs()
+
+    def list_missing_blobs(self):
+        return {digest for digest in list_live_blobs(self.record.links) if not self.blobs.get(digest)}
 
 
 class SimulatedDisk:
@@ -76,6 +78,7 @@ class SimulatedDisk:
         def replace_record(image):
             self._cluster.check_overwrite(image, record)
             image.record, image.superseded_blobs = record, frozenset()
+            self._machine.has_refused_write = False
             self._cluster.record_holders[record].add(self._machine)
             if (committed := self._machine.participant.replica.committed_record) != EMPTY_RECORD:
                 image.committed_record = committed
@@ -103,7 +106,7 @@ class SimulatedDisk:
     async def write_blob(self, digest):
         def add_blob(image):
             if len({*image.blobs, digest}) > (self._machine.max_blob_count or math.inf):
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+                self._refuse_write()
             image.blobs[digest] = True
 
         await self._write(add_blob)
@@ -137,9 +140,13 @@ class SimulatedDisk:
         """A crash during the first delay loses the write; one during the second leaves it unacknowledged."""
         await self._wait_for_device()
         if self._machine.is_disk_full:
-            raise OSError(errno.ENOSPC, "No space left on device")
+            self._refuse_write()
         apply(self._machine.image)
         await self._wait_for_device()
+
+    def _refuse_write(self):
+        self._machine.has_refused_write = True
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     async def _wait_for_device(self):
         await asyncio.sleep(self._cluster.draw_delay(self._cluster.conditions.slow_disk_fraction))
@@ -163,6 +170,7 @@ class SimulatedNetwork:
     async def send_request(self, peer_id, request):
         async def handle_request(peer):
             reply = await peer.participant.replica.handle_request(request)
+            self._cluster.reported_commits.add(peer.participant.replica.committed_record)
             self._cluster.observe_reply(peer, request)
             return reply
 

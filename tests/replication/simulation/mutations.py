@@ -121,6 +121,9 @@ DELETION_MUTATIONS = {
     "other_lineage_supersedes": Mutation(
         superseded_blobs, "is_superseded", "reply.lineage_id == replica.record.lineage.id", "True"
     ),
+    "disk_with_space_deletes": Mutation(
+        superseded_blobs, "release_superseded_blobs", "replica.write_error not in _NO_SPACE_ERRORS", "False"
+    ),
     "superseded_blob_counts_as_stored": Mutation(
         Replica, "_plan_change", "record is not self.record", "False"
     ),

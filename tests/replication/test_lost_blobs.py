@@ -1,0 +1,54 @@
+"""Replicas catch up although every copy of one committed blob is lost. On a virtual clock."""
+
+import asyncio
+
+import pytest
+
+from tests.replication.simulation.environment import DiskImage, list_live_blobs
+from tests.replication.simulation.run import run_in_virtual_time
+from tests.replication.test_exclusion import list_links, wait_for_commits, wait_until
+from tests.replication.test_simulation import finish_schedule, replace_disk, start_cluster
+
+
+def delete_every_copy(cluster, digest):
+    for machine in cluster.machines.values():
+        machine.is_damaged = True
+        machine.image.blobs.pop(digest, None)
+
+
+@pytest.mark.xfail(strict=True, reason="a replica must obtain every blob that is new to it")
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_empty_replica_joins_and_fetches_the_lost_blob_once_it_is_restored(replica_count):
+    async def run_schedule():
+        cluster, leader, (empty, *_) = await start_cluster(replica_count)
+        delete_every_copy(cluster, digest := leader.image.record.payload.decode().split()[0])
+        replace_disk(empty, DiskImage())
+        assert await wait_until(lambda: empty.participant.replica.is_voter, 60.0, 0.1)
+        assert await wait_for_commits(cluster)
+        assert empty.image.list_missing_blobs() == {digest}
+        assert empty.participant.get_status().missing_blob_count == 1
+        leader.image.blobs[digest] = True
+        return await finish_schedule(cluster)
+
+    assert not run_in_virtual_time(run_schedule())
+
+
+@pytest.mark.xfail(strict=True, reason="a replica must obtain every blob that is new to it")
+@pytest.mark.parametrize("is_index", [False, True])
+def test_follower_catches_up_without_a_lost_blob_that_it_never_had(monkeypatch, is_index):
+    async def run_schedule():
+        cluster, leader, (outdated, _) = await start_cluster(3)
+        cluster.blocked_links = list_links(outdated, cluster.machines.values())
+        assert await wait_for_commits(cluster)
+        monkeypatch.setattr(cluster.random, "expovariate", lambda rate: 3600.0)  # No further append.
+        await asyncio.sleep(5.0)
+        record = leader.image.record
+        digest = record.indexes[0] if is_index else record.payload.decode().split()[-1]
+        assert digest not in list_live_blobs(outdated.image.record.links)
+        delete_every_copy(cluster, digest)
+        cluster.blocked_links = set()
+        has_caught_up = await wait_until(lambda: outdated.image.record.position >= record.position, 60.0, 0.1)
+        cluster.stop_machines()
+        return has_caught_up, digest in outdated.participant.replica.missing_blobs, cluster.violations
+
+    assert run_in_virtual_time(run_schedule()) == (True, True, [])
