@@ -50,4 +50,4 @@ Dropouts were 12 to 14% of the rounds' clients, because each counts until its in
 - At first "counted" outranked every failure. A blocked job then hid the refusals of its last contributors for ever, which two older tests showed.
 - A test gave a client another's credential and expected a refusal. It was counted, as intended: the key holders know a client only by its credential, never by the operator's name for it.
   They count and charge each credential once, whoever holds it, and the holder's own ledger still limits its chats. The test now damages the signature.
-- A single coordinator seemed to lose its own lease of revocations. That happens only on the virtual clock, where a local renewal takes no time and so equals the previous one.
+- A single coordinator seemed to lose its own lease of revocations. That happens only on the virtual clock, where a local renewal takes no time and so equals the previous one. It is [fixed](bugs/r6-new-single-coordinator-lease.md).

@@ -1,11 +1,8 @@
 """A cluster of one coordinator, whose confirmations of the leadership take no time."""
 
-import pytest
-
 from tests.deterministic.cluster import Settings, run_simulation
 
 
-@pytest.mark.xfail(strict=True, reason="a lease that equals the previous one ends the renewals")
 def test_a_single_coordinator_renews_its_own_lease():
     async def run_schedule(cluster):
         await cluster.start()

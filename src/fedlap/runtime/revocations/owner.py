@@ -260,7 +260,7 @@ class RevocationOwner(abc.ABC):
 
     async def _serve_node(self, node_id: str, session: _Session) -> None:
         while url := self._list_urls().get(node_id):
-            sent = self._version, session.next_lease
+            sent = self._version, session.next_renewal
             try:
                 if await self._send_update(node_id, url, session):
                     continue
@@ -268,7 +268,7 @@ class RevocationOwner(abc.ABC):
                 session.status = session.next_lease = None
                 await asyncio.sleep(_RENEWAL_SECONDS)
                 continue
-            while sent == (self._version, session.next_lease):
+            while sent == (self._version, session.next_renewal):
                 await self._published.wait_for_change()
 
     async def _send_update(self, node_id: str, url: str, session: _Session) -> bool:
