@@ -7,11 +7,16 @@ And the runbook's copy of a missing blob overwrote an unreadable file in place, 
 
 **Fix.** A replica keeps the blobs that it releases while another process adds or changes unreferenced files, and for 120 s afterwards. An unreadable file takes its second name, `DIGEST.relocated`, until it is readable or a verified copy has the regular one.
 
-**What remains.** A copy that has only skipped files so far has left no trace, and a paused one leaves the same files as an abandoned one. Only keeping every released blob for ever would survive those, and a key holder must delete its seeds.
-I considered keeping the released blobs for as long as any foreign file exists. One stray file would then stop expiry from freeing a full disk.
+A paused copy leaves the same files as an abandoned one, so a coordinator now treats both as paused. It keeps the blobs that were present when the copy last added a file, until the copy's files are removed or it restarts, and logs that.
+Later blobs are collected as usual, so the space is bounded. Keeping them while any foreign file exists was rejected: every moved directory has one, and expiry would never free its disk.
 
-**Tests.** `test_released_blob_is_kept_although_a_running_copy_has_skipped_it` in `tests/replication/test_replaced_directory.py`, and the expected failure for a paused copy.
+**What remains.** A copy that has only skipped files has only called `stat`, so the directory equals one without a copy. Any rule that ever deletes a released blob then deletes this one. File names that differ per directory
+would not help against a snapshot of the same directory. Three more cases wait only 120 s, by choice: a key holder must delete its seeds, a restart is the runbook's way to free a disk, and a full follower must catch up.
+The copy's source still has the blob, and the next start reports it as missing.
+
+**Tests.** In `tests/replication/test_replaced_directory.py`: the running, the paused and the abandoned copy, the manual repair, and the expected failure for a copy that has only skipped.
+`test_copied_blob_delays_no_deletion_of_an_own_blob` asserted the opposite of the paused copy's test for the same files. It now runs that schedule on a key holder, and on both roles with a file from before the start.
 `test_unreadable_blob_outlives_a_truncated_copy_and_yields_to_a_complete_one` in `tests/replication/test_damaged_blobs.py`, where one test now waits for the recheck that it had assumed.
 The read error of `test_job_continues_after_a_transient_read_error` now follows the file to its second name.
 
-**Cost.** One listing of the blob directory, in a thread, per collection that has a released blob.
+**Cost.** One listing of the blob directory, in a thread, per collection that has a released or kept blob. After an abandoned copy, expiry frees no earlier blob of that coordinator until it restarts, or is a follower with a full disk.

@@ -36,12 +36,12 @@ def configure_environment(monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def start_services(directory, replica_count):
+async def start_services(directory, replica_count, name="coordinator"):
     async with contextlib.AsyncExitStack() as stack:
         services = []
         for index in range(replica_count):
             node = await stack.enter_async_context(
-                open_node(get_node_directory(directory, f"coordinator-{index + 1}"))
+                open_node(get_node_directory(directory, f"{name}-{index + 1}"))
             )
             services.append(ReplicationService(node))
             await stack.enter_async_context(serve_routes(node, services[-1].routes, lambda: True))
@@ -341,14 +341,25 @@ async def test_corrupt_file_is_deleted_once_its_blob_is_released_or_repaired(
         await wait_until(lambda: is_released or leader.blobs.verify_blob(digest))
 
 
-async def test_copied_blob_delays_no_deletion_of_an_own_blob(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("node_id", "is_copied_before_start"),
+    [("key-holder-1", False), ("key-holder-1", True), ("coordinator-1", True)],
+)
+async def test_copied_blob_delays_no_deletion_of_an_own_blob(
+    tmp_path, monkeypatch, node_id, is_copied_before_start
+):
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
-    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+    provision_cluster(tmp_path, 1)
+    async with start_services(tmp_path, 1, node_id.removesuffix("-1")) as (services, _):
+        leader, leadership = await find_leader(services)
         leader.blobs.write_blob(b"orphaned before the restart")
         await leadership.write(b"state", [leader.blobs.write_blob(b"released before the restart")])
         await leadership.write(b"later", [leader.blobs.write_blob(b"released after the restart")])
-    async with run_services(tmp_path, 1) as (service,):
-        copied_digest = BlobStore(service.blobs.directory).write_blob(b"copied")
+    if is_copied_before_start:
+        copied_digest = BlobStore(leader.blobs.directory).write_blob(b"copied")
+    async with start_services(tmp_path, 1, node_id.removesuffix("-1")) as ((service,), _):
+        if not is_copied_before_start:
+            copied_digest = BlobStore(service.blobs.directory).write_blob(b"copied")
         await (await find_leader([service]))[1].write(b"last", [])
         monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
         await service._garbage.collect_garbage()
@@ -404,7 +415,6 @@ async def test_copied_blob_is_kept_until_the_record_of_its_copy_arrives(tmp_path
         assert service.blobs.list_digests() == copied_digests
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused copy equals an abandoned one")
 async def test_released_blob_is_kept_although_a_paused_copy_has_skipped_it(tmp_path, monkeypatch):
     monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
     async with run_leader(tmp_path, 1) as (leader, leadership, _):
@@ -413,5 +423,52 @@ async def test_released_blob_is_kept_although_a_paused_copy_has_skipped_it(tmp_p
         await leadership.write(b"later", [])
         await leader._garbage.collect_garbage()
         monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+        await leader._garbage.collect_garbage()
+        assert leader.blobs.has_blob(shared_digest)
+
+
+@pytest.mark.parametrize("remedy", ["delete_copied_file", "restart"])
+async def test_abandoned_copy_retains_only_the_blobs_that_it_may_have_skipped(tmp_path, monkeypatch, remedy):
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+    async with contextlib.AsyncExitStack() as stack:
+        service, leadership = await find_leader(await stack.enter_async_context(run_services(tmp_path, 1)))
+        await leadership.write(b"state", [earlier_digest := service.blobs.write_blob(b"before the copy")])
+        copied_digest = BlobStore(service.blobs.directory).write_blob(b"copied")
+        for blobs in ([], [b"after the copy"], []):
+            await leadership.write(b"later", list(map(service.blobs.write_blob, blobs)))
+            await service._garbage.collect_garbage()
+        assert service.blobs.list_digests() == {earlier_digest, copied_digest}
+
+        if remedy == "restart":
+            await stack.aclose()
+            service, _ = await find_leader(await stack.enter_async_context(run_services(tmp_path, 1)))
+        else:
+            service.blobs.get_path(copied_digest).unlink()
+        await service._garbage.collect_garbage()
+        assert service.blobs.list_digests() - {copied_digest} == set()
+
+
+async def test_manual_repair_of_a_blob_delays_no_later_deletion(tmp_path, monkeypatch):
+    """The runbook copies a missing blob into a running replica."""
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    monkeypatch.setattr(garbage, "GRACE_SECONDS", 0.0)
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        digests = [leader.blobs.write_blob(content) for content in (b"repaired", b"first", b"second")]
+        await leadership.write(b"state", digests)
+        os.utime(leader.blobs.get_path(digests[0]), (0, 0))
+        for index in range(len(digests)):
+            await leadership.write(b"later", digests[index + 1 :])
+            await leader._garbage.collect_garbage()
+        assert leader.blobs.list_digests() == {digests[0]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skip changes nothing in the directory")
+async def test_released_blob_is_kept_although_a_copy_has_only_skipped_files(tmp_path, monkeypatch):
+    monkeypatch.setattr(garbage, "INTERVAL_SECONDS", 3600.0)
+    async with run_leader(tmp_path, 1) as (leader, leadership, _):
+        await leadership.write(b"state", [shared_digest := leader.blobs.write_blob(b"shared")])
+        leader.blobs.get_path(shared_digest).stat()  # All that a copy does with a file that it skips.
+        await leadership.write(b"later", [])
         await leader._garbage.collect_garbage()
         assert leader.blobs.has_blob(shared_digest)

@@ -7,10 +7,11 @@ import time
 
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import GraphChange
+from fedlap.replication.storage.copy_watch import CopyWatch
 from fedlap.replication.storage.disk import FileDisk
 from fedlap.replication.storage.owned_blobs import OwnedBlobStore
 from fedlap.replication.storage.pin_scope import PinScope, current_scope
-from fedlap.storage.blobs import CORRUPTION_ERRNOS, Fingerprint
+from fedlap.storage.blobs import CORRUPTION_ERRNOS
 
 INTERVAL_SECONDS = 2.0
 GRACE_SECONDS = 120.0
@@ -20,7 +21,10 @@ logger = logging.getLogger(__name__)
 
 
 class GarbageCollector:
-    def __init__(self, replica: Replica, disk: FileDisk, blobs: OwnedBlobStore) -> None:
+    def __init__(
+        self, replica: Replica, disk: FileDisk, blobs: OwnedBlobStore, *, has_secret_blobs: bool
+    ) -> None:
+        """With `has_secret_blobs`, a paused copy into the directory postpones no deletion."""
         self.deleted_count = 0
         self._replica = replica
         self._disk = disk
@@ -30,9 +34,7 @@ class GarbageCollector:
         self._released_times: dict[str, float] = {}
         """Monotonic time at which a record stopped referencing a blob. Such a blob needs no grace."""
         self._added_blobs: list[str] = []
-        self._foreign_files = self._list_foreign_files()
-        self._copied_at = -math.inf
-        """When another process was last seen to add or change an unreferenced file."""
+        self._copies = CopyWatch(replica, blobs, awaits_paused_copy=not has_secret_blobs)
         replica.change_observers.append(self._observe_change)
 
     def pin_blob(self, digest: str, seconds: float) -> None:
@@ -70,9 +72,15 @@ class GarbageCollector:
         if added_blobs:
             await asyncio.to_thread(self._adopt_blobs, added_blobs)
         expired_blobs = sorted(filter(self._is_expired, candidates))
-        if (released_blobs or self._released_times) and await self._is_copy_running():
-            released_blobs.update(self._released_times, self._replica.superseded_blobs)
-            expired_blobs = [digest for digest in expired_blobs if digest not in released_blobs]
+        if released_blobs or self._released_times or self._copies.skipped_blobs:
+            await self._copies.examine_directory(self._released_times)
+            # A full disk awaits no paused copy, which could not complete on it.
+            kept_blobs = self._copies.skipped_blobs - superseded_blobs
+            if time.monotonic() < self._copies.changed_at + GRACE_SECONDS:
+                kept_blobs = kept_blobs.union(
+                    released_blobs, self._released_times, self._replica.superseded_blobs
+                )
+            expired_blobs = [digest for digest in expired_blobs if digest not in kept_blobs]
         for digest in expired_blobs:
             try:
                 await self._delete_blob(digest)
@@ -94,24 +102,6 @@ class GarbageCollector:
         self._disk.own_directory.require_ownership()
         self._blobs.adopt_blobs(digests)
 
-    def _list_foreign_files(self) -> set[tuple[str, Fingerprint | None]]:
-        blobs, live_blobs = self._blobs, self._replica.live_blobs
-        return {
-            (digest, blobs.read_fingerprint(digest))
-            for digest in blobs.list_digests()
-            if digest not in live_blobs and not blobs.is_owned(digest)
-        }
-
-    async def _is_copy_running(self) -> bool:
-        """A copy into the directory may have skipped a file that it shares with the replica's own record."""
-        previous_files, self._foreign_files = (
-            self._foreign_files,
-            await asyncio.to_thread(self._list_foreign_files),
-        )
-        if self._foreign_files - previous_files:
-            self._copied_at = time.monotonic()
-        return time.monotonic() < self._copied_at + GRACE_SECONDS
-
     def _is_expired(self, digest: str) -> bool:
         deadline = max(time.monotonic() - GRACE_SECONDS, self._released_times.get(digest, -math.inf))
         if digest in self._pin_expiry_times or digest in self._pin_scopes:
@@ -125,7 +115,10 @@ class GarbageCollector:
         def delete_if_expired() -> None:
             if self._is_expired(digest):
                 self._disk.own_directory.require_ownership()
-                self.deleted_count += self._blobs.delete_owned_blob(digest)
+                if self._blobs.delete_owned_blob(digest):
+                    self.deleted_count += 1
+                else:
+                    self._copies.record_kept_blob(digest)
                 self._released_times.pop(digest, None)
 
         async def delete_if_unreferenced() -> None:
