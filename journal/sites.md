@@ -77,8 +77,8 @@ Each row adds one change, on the same seed:
 | The failed seal's unfreeze waited for an evicted aggregator | It ends with the eviction | 32.3 |
 | The leader's small sample could pass by chance | The failed links of most aggregators suffice too | 30.2 |
 
-Five other seeds took 29.5 to 31.8 s. The election, the slow aggregators' first answers and one probe still follow each other, and together cost just under a period.
-A shorter timeout for the first exchange would save 4 s, but a busy aggregator needs that time at a takeover. It was not built.
+Five other seeds took 29.5 to 31.8 s. The probe [now overlaps](bugs/r6-K49-slow-site-round.md) with the slow aggregators' first answers, which saves about 4 s.
+A shorter timeout for the first exchange would too, but a busy aggregator needs that time at a takeover.
 
 ## A site that lacks an aggregator
 

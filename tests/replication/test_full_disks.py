@@ -105,9 +105,37 @@ async def fill_a_disk_of_another_lineage():
     image.record = image.committed_record = replace(image.record, lineage=Lineage("other"))
     replace_disk(full, image)
     full.participant._recover_and_campaign = asyncio.Event().wait
-    full.participant.replica.write_error = os.strerror(errno.ENOSPC)
+    full.participant.replica.write_error, full.has_refused_write = os.strerror(errno.ENOSPC), True
     await asyncio.sleep(20.0)
     cluster.stop_machines()
+    return cluster.violations
+
+
+async def lose_the_record_of_a_full_disk_beside_an_outdated_peer():
+    cluster, leader, (outdated, full) = await start_cluster(3)
+    await wait_until(lambda: outdated.participant.replica.committed_record is outdated.image.record)
+    cluster.blocked_links = list_links(outdated, [leader, full])
+    assert await wait_for_commits(cluster)
+    cluster.blocked_links = list_links(leader, [outdated])
+    replace_disk(full, DiskImage(blobs=dict(full.image.blobs)))
+    full.is_disk_full = True
+    assert await wait_until(lambda: full.participant.replica.write_error, interval_seconds=0.0002)
+    cluster.blocked_links = list_links(leader, [outdated, full])
+    await asyncio.sleep(20.0)
+    full.is_disk_full = False
+    return await finish_schedule(cluster)
+
+
+async def fill_a_disk_without_a_record_before_its_recovery():
+    """Its blobs may be the last copies of another lineage. Its recovery has not heard from a quorum."""
+    cluster, _, (full, _) = await start_cluster(3)
+    replace_disk(full, DiskImage(blobs={"other": True}))
+    full.participant._recover_and_campaign = asyncio.Event().wait
+    full.participant.replica.write_error, full.has_refused_write = os.strerror(errno.ENOSPC), True
+    await asyncio.sleep(20.0)
+    cluster.stop_machines()
+    if "other" not in full.image.blobs:
+        cluster.violations.append("a blob was deleted although no recovery had chosen a lineage")
     return cluster.violations
 
 
@@ -146,6 +174,8 @@ SCHEDULES_BY_MUTATION = {
     "uncommitted_record_supersedes": fill_the_followers_during_a_write,
     "earlier_record_supersedes": fill_a_disk_beside_an_outdated_peer,
     "other_lineage_supersedes": fill_a_disk_of_another_lineage,
+    "outdated_record_supersedes_an_empty_one": lose_the_record_of_a_full_disk_beside_an_outdated_peer,
+    "any_lineage_supersedes_an_empty_record": fill_a_disk_without_a_record_before_its_recovery,
     "disk_with_space_deletes": delay_the_records_of_a_follower,
     "superseded_blob_counts_as_stored": deliver_a_late_accept_after_the_deletion,
 }
@@ -156,7 +186,9 @@ def test_directed_schedule_passes_and_catches_its_mutation(name):
     assert not run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
     with apply_mutation(DELETION_MUTATIONS[name]):
         violations = run_in_virtual_time(SCHEDULES_BY_MUTATION[name]())
-    assert any("was deleted although" in item or "without its blobs" in item for item in violations)
+    texts = ["no commit has released", "no recovery had chosen", "without its blobs"]
+    texts += ["refused no write"] * (name == "disk_with_space_deletes")
+    assert any(text in item for item in violations for text in texts)
 
 
 @pytest.mark.xfail(strict=True, reason="recovery copies the highest record, although it is not committed")
@@ -201,7 +233,6 @@ def test_abandoned_prefetch_on_a_full_disk_does_not_block_a_readmission(monkeypa
     assert run_in_virtual_time(run_schedule()) == (True, None, [])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no record supersedes an empty replica's blobs")
 def test_empty_replica_that_filled_its_disk_recovers_after_an_expiry(monkeypatch):
     async def run_schedule():
         cluster, leader, (empty, _) = await start_cluster(3)
@@ -217,7 +248,6 @@ def test_empty_replica_that_filled_its_disk_recovers_after_an_expiry(monkeypatch
         assert len(set(list_live_blobs(leader.image.record.links))) <= empty.max_blob_count
         is_recovered = await wait_until(lambda: empty.participant.replica.is_recovered, 60.0, 0.1)
         cluster.stop_machines()
-        if not is_recovered:
-            raise TimeoutError(f"recovery did not end: {empty.participant.get_status().disk_error}")
+        return is_recovered, empty.image.has_intact_blobs(), cluster.violations
 
-    run_in_virtual_time(run_schedule())
+    assert run_in_virtual_time(run_schedule()) == (True, True, [])

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.replication.simulation.environment import DiskImage, list_live_blobs
+from tests.replication.simulation.mutations import LOST_BLOB_MUTATIONS, apply_mutation
 from tests.replication.simulation.run import run_in_virtual_time
 from tests.replication.test_exclusion import list_links, wait_for_commits, wait_until
 from tests.replication.test_simulation import finish_schedule, replace_disk, start_cluster
@@ -16,7 +17,6 @@ def delete_every_copy(cluster, digest):
         machine.image.blobs.pop(digest, None)
 
 
-@pytest.mark.xfail(strict=True, reason="a replica must obtain every blob that is new to it")
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_empty_replica_joins_and_fetches_the_lost_blob_once_it_is_restored(replica_count):
     async def run_schedule():
@@ -33,7 +33,6 @@ def test_empty_replica_joins_and_fetches_the_lost_blob_once_it_is_restored(repli
     assert not run_in_virtual_time(run_schedule())
 
 
-@pytest.mark.xfail(strict=True, reason="a replica must obtain every blob that is new to it")
 @pytest.mark.parametrize("is_index", [False, True])
 def test_follower_catches_up_without_a_lost_blob_that_it_never_had(monkeypatch, is_index):
     async def run_schedule():
@@ -52,3 +51,20 @@ def test_follower_catches_up_without_a_lost_blob_that_it_never_had(monkeypatch, 
         return has_caught_up, digest in outdated.participant.replica.missing_blobs, cluster.violations
 
     assert run_in_virtual_time(run_schedule()) == (True, True, [])
+
+
+async def delete_the_only_copy_of_an_uncommitted_blob():
+    cluster, leader, _ = await start_cluster(3)
+    record = leader.image.record
+    await wait_until(lambda: leader.image.record is not record, interval_seconds=0.0002)
+    leader.is_damaged = True
+    del leader.image.blobs[leader.image.record.payload.decode().split()[-1]]
+    return await finish_schedule(cluster)
+
+
+@pytest.mark.parametrize("name", LOST_BLOB_MUTATIONS)
+def test_no_replica_stores_an_uncommitted_record_without_its_lost_blob(name):
+    assert not run_in_virtual_time(delete_the_only_copy_of_an_uncommitted_blob())
+    with apply_mutation(LOST_BLOB_MUTATIONS[name]):
+        violations = run_in_virtual_time(delete_the_only_copy_of_an_uncommitted_blob())
+    assert "a replica stored a record without its blobs" in violations

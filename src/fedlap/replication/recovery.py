@@ -109,6 +109,7 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
                 "the restored backup is dropped, because a majority holds lineage %s", record.lineage.id
             )
         promises = [reply.promised_epoch for key, reply in replies.items() if key in choice.member_ids]
+        replica.recovery_record = record
         try:
             await replica.store_promise(max(promises, default=0))
             await replica.store_record(record, choice.holder_id, is_recovery=True)

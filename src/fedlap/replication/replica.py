@@ -26,6 +26,7 @@ from fedlap.replication.messages import (
     Resign,
     VerifyBlob,
 )
+from fedlap.replication.quorum import try_request
 from fedlap.replication.storage.blob_graph import BlobGraph, GraphChange, Links
 from fedlap.replication.storage.fetcher import BlobFetcher
 from fedlap.runtime.signals import ChangeSignal
@@ -70,6 +71,8 @@ class Replica:
         self.free_bytes: int | None = None
         self.conflict: Conflict | None = None
         """Why recovery is halted."""
+        self.recovery_record = EMPTY_RECORD
+        """The record that recovery has chosen and is copying."""
         self.start_id = secrets.token_hex(8)
         self.live_blobs = BlobGraph()
         self.missing_blobs: set[str] = set()
@@ -395,6 +398,10 @@ class Replica:
             await self._disk.verify_inherited_blobs(change.added)
         needed_blobs = await self._find_missing_blobs(change) - deferred_blobs
         lost_blobs = deferred_blobs | await self.fetcher.fetch_blobs(needed_blobs, source_id)
+        # A blob that was committed once and is now lost on every replica must not halt this one.
+        committed_blobs = lost_blobs & change.added
+        if committed_blobs and not await self._are_committed_elsewhere(committed_blobs, record.lineage.id):
+            committed_blobs = set()
 
         async def write_record() -> None:
             if not is_newer() or incarnation != self._incarnation:
@@ -405,8 +412,7 @@ class Replica:
                 self._require_member(record.epoch)
             change = await self._plan_change(record)
             missing_blobs = await self._find_missing_blobs(change)
-            # A blob that was stored once and is now lost on every replica must not halt the service.
-            if absent_blobs := missing_blobs - (lost_blobs - change.added):
+            if absent_blobs := missing_blobs - (lost_blobs - change.added) - committed_blobs:
                 raise UnavailableError(f"{self.membership.own_id} cannot obtain blob {min(absent_blobs)}")
             await self._disk.write_record(record)
             # A leader starts a write only after its previous one is committed.
@@ -418,6 +424,22 @@ class Replica:
             self._apply_change(change, missing_blobs)
 
         await self.run_exclusively(write_record)
+
+    async def _are_committed_elsewhere(self, digests: Collection[str], lineage_id: str) -> bool:
+        """Return whether a peer's record is committed and references all `digests`.
+
+        A majority has then stored them before, so no commit depends on a copy on this replica.
+        """
+        query = Query(blobs=tuple(sorted(digests)))
+        replies = await asyncio.gather(
+            *(try_request(self.network, peer_id, query) for peer_id in self.membership.peer_ids)
+        )
+        return any(
+            reply.lineage_id == lineage_id
+            and reply.committed_position == reply.position
+            and not reply.has_unreferenced_blob
+            for reply in filter(None, replies)
+        )
 
     async def measure_added_blobs(self, record: Record) -> int:
         """Return the size in bytes of the local blobs that `record` adds to the current record."""

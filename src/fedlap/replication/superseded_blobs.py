@@ -10,7 +10,7 @@ import logging
 import os
 
 from fedlap.replication.lineage import lacks_commit, reuses_epoch
-from fedlap.replication.messages import Query, ReplicaState
+from fedlap.replication.messages import EMPTY_RECORD, Query, ReplicaState
 from fedlap.replication.quorum import try_request
 from fedlap.replication.replica import Replica
 
@@ -56,11 +56,16 @@ async def _query_references(replica: Replica, peer_id: str, digests: list[str]) 
 
 def is_superseded(replica: Replica, reply: ReplicaState) -> bool:
     """Return whether the record of `reply` is committed, and continues the history of the replica's disk."""
+    if replica.record == EMPTY_RECORD:
+        # Its blobs may be of any history. The end of its recovery would release the same ones.
+        chosen = replica.recovery_record
+        is_later = reply.lineage_id == chosen.lineage.id and reply.position >= chosen.position
+    else:
+        is_later = reply.lineage_id == replica.record.lineage.id and reply.position > replica.record.position
     return (
         reply.is_recovered
         and reply.committed_position == reply.position
-        and reply.lineage_id == replica.record.lineage.id
-        and reply.position > replica.record.position
+        and is_later
         and replica.conflict is None
         and not lacks_commit(reply.record, replica.protected_commit)
         and not reuses_epoch(replica.record, reply.record)

@@ -227,9 +227,11 @@ class Cluster:
             if self.known_commits.setdefault(record.position, record.payload) != record.payload:
                 self.violations.append(f"position {record.position} was committed with two payloads")
         for image in images:
-            if missing_blobs := image.list_missing_blobs():
-                if not (missing_blobs <= image.superseded_blobs and self._is_outdated(image, missing_blobs)):
-                    self.violations.append("a replica stored a record without its blobs")
+            missing_blobs = image.list_missing_blobs()
+            if missing_blobs and not (
+                missing_blobs <= image.superseded_blobs and self._is_outdated(image, missing_blobs)
+            ):
+                self.violations.append("a replica stored a record without its blobs")
 
     def _is_outdated(self, image, missing_blobs):
         """Return whether all but a minority of the undamaged disks have a later record without the blobs."""

@@ -121,11 +121,26 @@ DELETION_MUTATIONS = {
     "other_lineage_supersedes": Mutation(
         superseded_blobs, "is_superseded", "reply.lineage_id == replica.record.lineage.id", "True"
     ),
+    "outdated_record_supersedes_an_empty_one": Mutation(
+        superseded_blobs, "is_superseded", "reply.position >= chosen.position", "True"
+    ),
+    "any_lineage_supersedes_an_empty_record": Mutation(
+        superseded_blobs, "is_superseded", "reply.lineage_id == chosen.lineage.id", "True"
+    ),
     "disk_with_space_deletes": Mutation(
         superseded_blobs, "release_superseded_blobs", "replica.write_error not in _NO_SPACE_ERRORS", "False"
     ),
     "superseded_blob_counts_as_stored": Mutation(
         Replica, "_plan_change", "record is not self.record", "False"
+    ),
+}
+
+LOST_BLOB_MUTATIONS = {
+    "uncommitted_reference_excuses_a_blob": Mutation(
+        Replica, "_are_committed_elsewhere", "reply.committed_position == reply.position", "True"
+    ),
+    "any_commit_excuses_a_blob": Mutation(
+        Replica, "_are_committed_elsewhere", "not reply.has_unreferenced_blob", "True"
     ),
 }
 
