@@ -18,7 +18,7 @@ context includes that opening, so the same reply is on the same side in every co
 and one with a single chat cannot train with probability 0.1; it logs that. A rewritten opening makes another chat, which may change sides. So can
 a chat that release 0.4.0 trained, which matters only for the evaluation of a continuation of that job.
 
-An evaluation draws 128 to 256 tokens from the held-out chats, anew for each round. The pairing makes a fixed example unnecessary, and its error would never average out.
+A private job's evaluation draws up to 256 tokens from the held-out chats, anew for each round. The pairing makes a fixed example unnecessary, and its error would never average out.
 
 ## An application that opens every chat alike
 
@@ -35,4 +35,4 @@ I expected that holding out single replies, each by its own hash, would be the g
 
 That bias of 0.03 to 0.12 nats is at least the self-pause's margin, and would affect every application. So whole chats stay, and only the harmful case has a rule:
 if a held-out opening begins most of a client's chats, with four different continuations, the second exchange decides. As a file grows, that only moves chats into training.
-The reverse rule, for a trained opening, would hold out chats that were already trained; such a job's status says that no check is possible. Deleting most of those chats can still hold out a trained one.
+The reverse rule, for a trained opening, would hold out chats that were already trained; such a job's status says that no check is possible. An opening that loses its majority [holds out no trained chat](bugs/r6-K7-trained-chat-held-out.md), until all but four of its chats are deleted.

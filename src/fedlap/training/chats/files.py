@@ -28,7 +28,7 @@ _CONTENT_FIELDS = ["reply_count", "held_out_key", "creation_day"]
 _INDEX_DTYPE = np.dtype(
     [(name, np.int64) for name in ("key", "offset", "line_number", *_CONTENT_FIELDS, "is_held_out")]
 )
-"""`is_held_out` is the result of select_held_out_keys: 0, or the number of the first held-out exchange."""
+"""`is_held_out` is the result of select_held_out_keys, which is 0 for a trained chat."""
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _STALE_SIGNATURE = (0,)
 

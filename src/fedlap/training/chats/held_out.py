@@ -18,6 +18,7 @@ HELD_OUT_INTERVAL = 10
 _KEY_BASE = 2**31
 # Fewer different continuations of one opening may be edits of one chat.
 _MIN_COMMON_COUNT = 4
+_UNUSED_CHAT = -1
 
 
 def _hash_exchange(chat: Chat, start: int) -> tuple[int, int] | None:
@@ -56,11 +57,21 @@ def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.int64]:
     """Return for each of one client's chats the number of the first held-out exchange, or 0 if it is trained.
 
     If an application opens most chats alike, their second exchange decides, or nothing would be trained.
+    A frequent opening without that majority may have had it before. So the chats that would then have been
+    trained get a negative number, and are neither trained nor evaluated.
     """
-    is_common = keys // _KEY_BASE == np.median(keys // _KEY_BASE if keys.size else 0)
-    is_common &= 2 * is_common.sum() > keys.size and np.unique(keys[is_common]).size >= _MIN_COMMON_COUNT
-    is_second_held_out = (keys != 0) & (keys % _KEY_BASE % HELD_OUT_INTERVAL == 0)
-    return np.asarray(np.where(is_common, 2 * is_second_held_out, keys != 0), np.int64)
+    openings, is_held_out = keys // _KEY_BASE, keys != 0
+    values, continuation_counts = np.unique(np.unique(keys) // _KEY_BASE, return_counts=True)
+    continuation_counts = continuation_counts[np.searchsorted(values, openings)]
+    is_common = openings == np.median(openings if keys.size else 0)
+    is_common &= (2 * is_common.sum() > keys.size) & (continuation_counts >= _MIN_COMMON_COUNT)
+    is_second_held_out = is_held_out & (keys % _KEY_BASE % HELD_OUT_INTERVAL == 0)
+    numbers = np.select(
+        [is_common, continuation_counts > _MIN_COMMON_COUNT],
+        [2 * is_second_held_out, np.where(is_second_held_out, 2, _UNUSED_CHAT)],
+        is_held_out,
+    )
+    return np.asarray(numbers, np.int64)
 
 
 def select_period_chats(chats: Iterable[Chat], periods: Periods) -> list[Chat]:
@@ -87,7 +98,7 @@ def select_held_out_chats(chats: Iterable[Chat]) -> list[Chat]:
     for group in client_chats.values():
         numbers = select_held_out_keys(np.array(list(map(compute_held_out_key, group))))
         for chat, number in zip(group, numbers.tolist(), strict=True):
-            if number and (reply_indexes := list_held_out_replies(chat, number)):
+            if number > 0 and (reply_indexes := list_held_out_replies(chat, number)):
                 selected.append(replace(chat, reply_indexes=reply_indexes))
     if not selected:
         raise InvalidInputError(
