@@ -13,5 +13,15 @@ Without noise, a set below the minimum sum size is withheld. A forger in the onl
   would get sums of fewer clients than the minimum sum size of 100, which P5 forbids. Without noise the key holders would withhold every set.
 - By calculation, a pause only beyond the forger's weight never happens, because the weight exceeds the cohort.
 - A test for impossible sums does not help: the forger can send exactly the difference between a healthy cohort's sum and a diverged one's.
+- Discarding each round whose sums exceed the cohort by three deviations of the noise, and then also a tighter range check. The table has five seeds of the benchmark at 100 of 200, with a forger that sends only the difference's word.
+
+| The forger's weight, in clients at the clip | 1,077, today's limit | 80 | 40 | 20 | 10 |
+|---|---|---|---|---|---|
+| Healthy jobs that pause, of 5 | 0 | 5 | 3 | 0 | 0 |
+| Rises of 1 nat that are hidden, of 5 | 5 | 5 | 0 | 0 | 0 |
+
+The filter only makes the forger choose a smaller weight, or hide every round. The range check would have to be about 50 times tighter, which [its blinding](E3-harmful-clients.md) excludes.
+
+**No rule on the sums can fix the withheld sets.** With one released set, the forged sums of the expected failure equal the honest ones of `test_one_released_set_pauses_the_job`. With two, a forged rise beside an honest set is an honest rise beside a forged set.
 
 Two forgers in different sets outvote the third in any job. A range proof over the statistics words would end both, and needs a new job format.
