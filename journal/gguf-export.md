@@ -36,7 +36,7 @@ Training on the base's own grid would remove the cause.
 
 No figure without chats [is the kept share](bugs/r6-new-export-overstates-gain.md), so `--data` measures it, against an F32 file of the same version.
 
-Without chats, the projection of the stored change on the job's, minus 0.3 times the error's squared norm over the change's, must reach 0.95. The measured factors were 0.29, 0.04 and 0.01.
+Without chats, the projection of the stored change on the job's, minus 0.3 times the error's squared norm over the change's, must reach 0.95. The measured factors were 0.29, 0.04 and 0.01, and up to 0.6 in later runs.
 This one constant is fitted to one model. It only decides a refusal, and is never stated as a share of the gain.
 
 ## Speed

@@ -13,14 +13,14 @@ A continuation's export also compares its file's values with those of version 0'
 
 **First attempt.** With that alone, `training/status_gain_differs_from_held_out_eval` still failed: +3.73 ±0.09 against +2.97. Each client's 128 tokens were one chat, and all 16 drew a short one, as they do in 1% of rounds.
 I kept the seed and measured the coverage on those chats, over 400 rounds with fixed gains per kind of chat. A 95% t interval held the truth in 58%, 85% and 91% for 4, 8 and 16 clients. With 384 tokens it does in 91%, 93% and 96%.
-A job without a schedule now draws 384. One with `round_seconds` has no time for that, so a small cohort's interval can still be too narrow. A private job's interval already allows for the largest spread.
+[A later fix](r6-new-interval-of-uneven-chats.md) enlarges a small cohort's sample and interval. A private job's interval already allows for the largest spread.
 
 **Rejected.** Weighing tokens equally needs the token counts of all held-out chats, so a client would have to tokenise them all within a round's public time.
 
 **Remaining differences.** A job clips each client's difference at `gain_clip`, and `eval` does not. Clients of 0.5.0 send their former estimate. A client with too few chats to see that an opening is common still evaluates it, while others train it.
 
 **Tests.** `tests/training/test_gain_definition.py` and `test_continuation_export.py`. The latter first used Q8_0, which did keep an estimated 95.4% of that change, so it now uses the base's type.
-`test_evaluation_has_a_fixed_budget_whatever_max_length` required 128 tokens of every sample, which forces the biased stopping rule. It now requires that of their mean, and keeps the limit of 256.
+`test_evaluation_has_a_fixed_budget_whatever_max_length` required 128 tokens of every sample, which forces the biased stopping rule. It now requires that of every sample whose next window fits, and keeps the limit of 256.
 
 **Original scripts.** All four pass.
 

@@ -112,6 +112,19 @@ def test_the_interval_of_a_gain_holds_the_mean_of_the_population_19_times_in_20(
     assert len(ratios) > 190 and 0.7 < np.quantile(ratios, 0.95) < 1.15
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noisy sums hold no squares")
+@pytest.mark.parametrize(("client_count", "fleet_size"), [(150, 150), (200, 2000)])
+def test_the_interval_of_a_noisy_gain_fits_a_small_variance(client_count, fleet_size):
+    job, generator, ratios = plan_private_job(client_count, fleet_size), np.random.default_rng(0), []
+    for seed in range(200):
+        clients = [
+            ClientStatistics(loss_difference=item) for item in generator.normal(-0.2, 0.2, client_count)
+        ]
+        gain = pool_round(job, clients, seed=seed).estimate_gain()
+        ratios += [abs(gain.value - 0.2) / gain.error] if gain else []
+    assert len(ratios) > 190 and 0.7 < np.quantile(ratios, 0.95) < 1.15
+
+
 @pytest.mark.parametrize(("client_count", "fleet_size"), [(150, 150), (200, 2000)])
 def test_the_interval_of_a_noisy_gain_fits_the_largest_variance_within_the_clip(client_count, fleet_size):
     job, generator, ratios = plan_private_job(client_count, fleet_size), np.random.default_rng(0), []

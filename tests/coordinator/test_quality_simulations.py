@@ -12,6 +12,8 @@ from fedlap.aggregation.evaluation.comparison import estimate_comparison
 from fedlap.aggregation.evaluation.estimates import PooledStatistics
 from fedlap.coordinator.feedback.quality import add_statistics, assess_quality
 from fedlap.protocol.evaluation import get_reported_evaluation
+from fedlap.protocol.work import EXAMPLE_TOKENS
+from fedlap.training.trainer import count_sample_tokens
 from tests.coordinator.jobs import create_summary
 from tests.coordinator.simulated_statistics import (
     ROUND_COUNT,
@@ -72,6 +74,37 @@ def test_a_95_percent_interval_holds_the_mean_of_the_population(cohort, populati
             assert required_error > max_error
             max_error = 1.15 * required_error
         assert np.median(errors) <= max_error
+
+
+def list_sample_differences(common_gain, rare_gain, rare_share, chat_count):
+    """Return the differences of 200 equally likely samples of `chat_count` chats of two kinds."""
+    probabilities = [
+        math.comb(chat_count, count) * rare_share**count * (1 - rare_share) ** (chat_count - count)
+        for count in range(chat_count + 1)
+    ]
+    rare_counts = np.searchsorted(np.cumsum(probabilities), (np.arange(200) + 0.5) / 200)
+    return [*(-common_gain - (rare_gain - common_gain) * rare_counts / chat_count)]
+
+
+SMALL_COHORTS = [Cohort(4), Cohort(6), Cohort(16), Cohort(32)]
+
+
+@pytest.mark.parametrize("kind", ["training", "evaluation"])
+@pytest.mark.parametrize("rare_share", [0.1, 0.25])
+@pytest.mark.parametrize("cohort", SMALL_COHORTS + EXACT_COHORTS + NOISY_COHORTS, ids=str)
+def test_the_interval_holds_if_few_clients_or_single_chats_gain_little(cohort, rare_share, kind):
+    _, deviations, errors = simulate_estimates(cohort, kind, list_sample_differences(3.7, 0.7, rare_share, 1))
+    assert len(errors) >= 0.9 * TRIAL_COUNT and np.mean(deviations <= errors) >= 0.93
+
+
+@pytest.mark.parametrize("gains", [(3.7, 0.7), (0.5, 3.7), (0.5, -0.5)], ids=str)
+@pytest.mark.parametrize("rare_share", [0.1, 0.25])
+@pytest.mark.parametrize("cohort", SMALL_COHORTS + EXACT_COHORTS, ids=str)
+def test_the_interval_holds_for_the_shipped_sample_of_chats_of_two_kinds(cohort, rare_share, gains):
+    chat_count = count_sample_tokens(plan_job(cohort)) // EXAMPLE_TOKENS
+    differences = list_sample_differences(*gains, rare_share, chat_count)
+    _, deviations, errors = simulate_estimates(cohort, "training", differences)
+    assert len(errors) >= 0.9 * TRIAL_COUNT and np.mean(deviations <= errors) >= 0.93
 
 
 def simulate_estimates(cohort, kind, differences):

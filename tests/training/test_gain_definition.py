@@ -8,7 +8,9 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
+from fedlap.client.trainer import StepTimes
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.step_meter import StepMeter
 from tests.support.checkpoints import create_checkpoint, create_messages
 from tests.support.imported_job import ImportedJob
 from tests.training.test_dataset import create_dataset
@@ -52,19 +54,24 @@ def test_samples_of_any_size_estimate_the_loss_of_eval_on_uneven_chats(tmp_path)
         assert np.mean(losses) == pytest.approx(expected_loss, abs=3 * np.std(losses) / sample_count**0.5)
 
 
-_ONE_CHAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Schedule has time for one chat")
-
-
-@pytest.mark.parametrize("round_seconds", [None, pytest.param(60, marks=_ONE_CHAT)])
-def test_job_without_noise_evaluates_several_chats_per_client(tmp_path, round_seconds):
-    records = [{"messages": create_messages(f"{index:110}", "Done.")} for index in range(200)]
+@pytest.mark.parametrize(
+    ("round_seconds", "client_count", "chat_count"),
+    [(None, 4, 13), (60, 4, 13), (60, 100, 4), (12, 4, 4), (1, 4, 2)],
+)
+def test_job_without_noise_evaluates_several_chats_per_client(
+    tmp_path, monkeypatch, round_seconds, client_count, chat_count
+):
+    records = [{"messages": create_messages(f"{index:97}", "Done.")} for index in range(400)]
     write_records(tmp_path / "chats.jsonl", records)
-    job = ImportedJob(
-        create_checkpoint(tmp_path / "source"), tmp_path, max_length=512, round_seconds=round_seconds
+    settings = {"max_length": 512, "round_seconds": round_seconds, "clients_per_round": client_count}
+    trainer = load_trainer(
+        ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, **settings), tmp_path
     )
+    monkeypatch.setattr(StepMeter, "measure_steps", lambda _: StepTimes(1.0, 2.0))
+    trainer.measure_steps()
 
-    assert (trainer := load_trainer(job, tmp_path)).evaluate_held_out() > 0
-    assert len(trainer._held_out_examples) == 4
+    assert trainer.evaluate_held_out() > 0
+    assert len(trainer._held_out_examples) == chat_count
 
 
 def test_common_opening_that_is_trained_is_not_evaluated(tmp_path):

@@ -10,7 +10,8 @@ import pytest
 from transformers.utils import chat_template_utils
 
 from fedlap.protocol.privacy import PrivacyPolicy
-from fedlap.training.chats.files import ChatFile
+from fedlap.training.chats.files import ChatFile, read_chats
+from fedlap.training.chats.held_out import select_held_out_chats
 from fedlap.training.encoding.templates import ChatTemplate
 from fedlap.training.trainer import ChatTrainer
 from tests.support.checkpoints import (
@@ -129,14 +130,23 @@ def test_client_whose_chats_are_all_held_out_says_so(tmp_path, caplog):
     assert dataset.count_examples() == 0 and "every chat with a reply is held out" in caplog.text
 
 
-def test_evaluation_has_a_fixed_budget_whatever_max_length(tmp_path):
+def count_tokens(examples):
+    return sum(len(example.token_ids) for example in examples)
+
+
+@pytest.mark.parametrize("max_length", [64, 128, 1024])
+def test_evaluation_has_a_fixed_budget_whatever_max_length(tmp_path, max_length):
     records = [{"messages": create_messages("?", f"{index} " * index)} for index in range(300)]
-    dataset = create_dataset(write_records(tmp_path / "chats", records), max_length=1024)
+    dataset = create_dataset(write_records(tmp_path / "chats", records), max_length=max_length)
     samples = [dataset.draw_held_out_examples(128, seed) for seed in range(20)]
 
-    token_counts = [sum(len(example.token_ids) for example in sample) for sample in samples]
-
-    assert min(token_counts) > 0 and max(token_counts) <= 256 and sum(token_counts) >= 128 * len(samples)
+    for seed, sample in enumerate(samples):
+        # A larger budget draws the same windows first. A cropped or skipped window would bias the loss.
+        windows = dataset.draw_held_out_examples(1024, seed)[: len(sample) + 1]
+        assert [example.key for example in sample] == [example.key for example in windows[:-1]]
+        assert 0 < count_tokens(sample) <= 256 < count_tokens(windows)
+        assert count_tokens(sample) >= 128 or (max_length > 128 and count_tokens(windows[-1:]) > 128)
+    assert sum(map(count_tokens, samples)) >= 128 * len(samples)
     assert len({sample[0].key for sample in samples}) > 10
 
 
@@ -197,3 +207,21 @@ def test_rewritten_first_question_holds_out_no_trained_reply(tmp_path):
 
     (trained, _), (_, held_out) = split_chats("old"), split_chats("new")
     assert trained & held_out <= {""}
+
+
+def test_opening_that_stops_being_common_holds_out_no_trained_reply(tmp_path):
+    def split_chats(chats):
+        records = [{"messages": create_messages(*chat)} for chat in chats]
+        return split_replies(create_dataset(write_records(tmp_path / "chats", records), max_length=256))
+
+    opening = next(item for index in range(100) if not split_chats([item := ("Hi", f"Hello {index}")])[0])
+    old_chats = [(*opening, "?", f"old {index}") for index in range(100)]
+    new_chats = [(f"q{index}", f"new {index}") for index in range(150)]
+    trained, old_held_out = split_chats(old_chats)
+    _, new_held_out = split_chats(new_chats)
+    _, held_out = split_chats(old_chats + new_chats)
+
+    assert len(trained) > 80 and not trained & held_out
+    assert held_out == old_held_out | new_held_out and old_held_out and new_held_out
+    chats = select_held_out_chats(read_chats(tmp_path / "chats"))
+    assert {chat.messages[index]["content"] for chat in chats for index in chat.reply_indexes} == held_out

@@ -69,6 +69,13 @@ class Gain(Message, frozen=True, kw_only=True):
     """Half the width of the 95% interval, for the privacy noise and the sampling of clients."""
     clip: float
     """The limit on one client's difference."""
+    skew_allowance: float = 0.0
+    """The part of `error` for kinds of clients or chats that a small sample may lack."""
+
+    @property
+    def sample_error(self) -> float:
+        """The error for comparisons between a job's evaluations, which mostly share their clients."""
+        return self.error - self.skew_allowance
 
     @property
     def is_near_clip(self) -> bool:

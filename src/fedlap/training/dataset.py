@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from fedlap.protocol.work import EXAMPLE_TOKENS
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.chats.formats import Chat
 from fedlap.training.chats.held_out import list_held_out_replies
@@ -22,8 +23,6 @@ _SEGMENT_DTYPE = np.dtype(
 )
 """`chat` is a row of the file's index. `example_count` is 1 until the segment has been tokenised."""
 _MAX_HELD_OUT_LENGTH = 256
-# A sample's limit over its nominal tokens. With typical chats, the mean is then near the nominal number.
-_MAX_SAMPLE_RATIO = 1.5
 
 
 def encode_held_out_windows(encoder: ClientEncoder | ChatEncoder, chat: Chat, segment: int) -> list[Example]:
@@ -89,17 +88,18 @@ class ClientDataset:
         return list(itertools.islice(self._examples, batch_size))
 
     def draw_held_out_examples(self, token_count: int, seed: int) -> list[Example]:
-        """Return one window each of distinct held-out chats, with about `token_count` tokens in all.
+        """Return one window each of distinct held-out chats, of up to `token_count` + EXAMPLE_TOKENS tokens.
 
+        They have at least `token_count`, unless the chats run out or the next window exceeds EXAMPLE_TOKENS.
         The mean of the windows' losses per target is an unbiased estimate of the chats' mean loss per target,
         for any `token_count`. For that, a window is drawn in proportion to its targets, and the first that
         does not fit ends the sample and is omitted: including it would favour long chats.
         """
         self.refresh_chats()
-        rows, examples = self._index[self._index["is_held_out"] != 0], list[Example]()
+        rows, examples = self._index[self._index["is_held_out"] > 0], list[Example]()
         # All clients have the same `seed`, and their samples must be independent.
         generator = np.random.default_rng([seed, *rows["key"][:1].astype(np.uint64).tolist()])
-        remaining_count = _MAX_SAMPLE_RATIO * token_count
+        remaining_count = token_count + EXAMPLE_TOKENS
         for row in generator.permutation(rows):
             if (chat := self._chat_file.read_chat(row)) is None:
                 continue

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.client.compute.schedule import has_schedule
 from fedlap.client.revision import Revision
 from fedlap.client.trainer import BlockBits, CallCancelledError, ModelLoadError, RoundResult, StepTimes
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
@@ -30,11 +29,28 @@ from fedlap.training.step_meter import MIN_STEP_TOKENS, StepMeter, count_packed_
 from fedlap.training.update_rules import UpdateRule, create_update_rule
 
 _MIN_DIVERGENCE_NATS = 2.0
-# With one held-out chat per client, a small cohort often misses a rare kind of chat, and its interval is
-# then too narrow. A Schedule has time for only EXAMPLE_TOKENS.
-_UNSCHEDULED_SAMPLE_TOKENS = 3 * EXAMPLE_TOKENS
+# Without noise, an interval follows from the clients' spread, so their samples must hold the rare kinds of
+# chat. The smallest permitted cohort evaluates this many examples in all, and a client at least this many.
+_COHORT_SAMPLE_EXAMPLES, _MIN_SAMPLE_EXAMPLES = 24, 3
+# The part of round_seconds that a sample of more than EXAMPLE_TOKENS may take from the steps.
+_MAX_SAMPLE_TIME_SHARE = 0.25
 
 logger = logging.getLogger(__name__)
+
+
+def count_sample_tokens(job: JobDescriptor, step_seconds: float | None = None) -> int:
+    """Return the nominal tokens of an evaluation, whose two passes take as long as training them."""
+    if job.comparison:
+        return count_round_tokens(job.spec) // 4
+    if job.guarantee:
+        return EXAMPLE_TOKENS
+    token_count = EXAMPLE_TOKENS * max(
+        math.ceil(_COHORT_SAMPLE_EXAMPLES / job.min_updates), _MIN_SAMPLE_EXAMPLES
+    )
+    if job.spec.round_seconds is None or not step_seconds:
+        return token_count
+    step_count = _MAX_SAMPLE_TIME_SHARE * job.spec.round_seconds / step_seconds
+    return max(min(token_count, int(step_count * count_step_tokens(job.spec))), EXAMPLE_TOKENS)
 
 
 @dataclass
@@ -103,6 +119,7 @@ class ChatTrainer:
         self._chat_file.skip_future_chats(job.guarantee is not None and not job.spec.periods)
         self._max_length, self._round_number = encoder.max_length, 1
         self._held_out_examples: list[Example] | None = None
+        self._sample_tokens = count_sample_tokens(job)
         self._step_deadline, self._slowdown_factor = math.inf, 1.0
         self.dataset = ClientDataset(self._chat_file, encoder)
         # Under a guarantee the operator sees the time of the load, so it encodes no chat.
@@ -118,6 +135,7 @@ class ChatTrainer:
     def measure_steps(self) -> StepTimes:
         """This reads no chat, and only the first call uses the model."""
         self._step_times = self._step_meter.measure_steps()
+        self._sample_tokens = count_sample_tokens(self._job, self._step_times.step_seconds)
         return self._step_times
 
     def _time_synthetic_step(self, block: int, token_count: int) -> float:
@@ -188,7 +206,8 @@ class ChatTrainer:
 
     def _create_round(self, block: int, seed: int) -> _Round:
         rule, generator = create_update_rule(self._job, block, self.backend), np.random.default_rng(seed)
-        return _Round(block, rule, np.empty_like(rule.values), generator, cache(self.evaluate_held_out))
+        get_held_out_loss = cache(lambda: self._evaluate_sample(self._draw_sample(EXAMPLE_TOKENS)))
+        return _Round(block, rule, np.empty_like(rule.values), generator, get_held_out_loss)
 
     def _compute_gradient(self, current: _Round, batch: Sequence[Example]) -> list[float]:
         current.gradient.fill(0)
@@ -271,13 +290,16 @@ class ChatTrainer:
     def evaluate_held_out(self) -> float | None:
         """The sample changes with set_round_number and start_round, and with nothing else."""
         if self._held_out_examples is None:
-            token_count = EXAMPLE_TOKENS if has_schedule(self._job) else _UNSCHEDULED_SAMPLE_TOKENS
-            if self._job.comparison:  # It has a round's time, for two passes over 1.5 times these tokens.
-                token_count = count_round_tokens(self._job.spec) // 4
-            self._held_out_examples = self.dataset.draw_held_out_examples(token_count, self._round_number)
+            self._held_out_examples = self._draw_sample(self._sample_tokens)
+        return self._evaluate_sample(self._held_out_examples)
+
+    def _draw_sample(self, token_count: int) -> list[Example]:
+        return self.dataset.draw_held_out_examples(token_count, self._round_number)
+
+    def _evaluate_sample(self, examples: Sequence[Example]) -> float | None:
         loss = None
         with self._hide_model_errors():
-            loss = self._compute_mean_loss(self._held_out_examples) if self._held_out_examples else None
+            loss = self._compute_mean_loss(examples) if examples else None
         return loss
 
     @contextlib.contextmanager

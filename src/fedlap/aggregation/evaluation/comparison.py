@@ -8,6 +8,7 @@ from fedlap.aggregation.evaluation.estimates import (
     MIN_COUNT_ERRORS,
     clamp_value,
     compute_interval_factor,
+    compute_skewed_error,
     compute_square_deviation,
 )
 from fedlap.aggregation.evaluation.statistics import COMPARISON_AMPLITUDES
@@ -69,7 +70,11 @@ def estimate_comparison(
 
     mean, sign = compute_mean("difference"), compute_mean("step_share")
     mean_square = compute_mean("squared_difference") + noise.squared_difference / count
-    error = compute_error(mean, compute_square_deviation(mean, mean_square, has_noise), noise.difference)
+    square_deviation = compute_square_deviation(mean, mean_square, has_noise)
+    error = max(
+        compute_error(mean, square_deviation, noise.difference),
+        compute_skewed_error(mean, square_deviation, count),
+    )
     sign_error = compute_error(sign, 1 - (sign * count / (count + _PRIOR_SIGN_COUNT)) ** 2, noise.step_share)
     if len(sets) == MAX_EVALUATION_SET_COUNT:
         shift = _MAX_SHIFT_LIMITS * compute_limit("difference")

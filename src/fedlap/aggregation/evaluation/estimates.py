@@ -33,12 +33,25 @@ _MAX_DIVERGED_SHIFT = 0.25
 # Without noise, this diverged share of the released clients is a majority however many are withheld.
 _MAX_REQUIRED_DIVERGED_SHARE = 0.9
 _NORMAL_QUANTILE = 1.96
+# Clients that a sample lacks may differ from its mean by this many standard deviations, or by the mean.
+_UNSAMPLED_DEVIATIONS = 2.0
 
 
 def compute_interval_factor(degrees_of_freedom: float) -> float:
     """Approximate the 97.5% quantile of Student's t distribution, to 2%."""
     inverse = 1 / degrees_of_freedom
     return _NORMAL_QUANTILE + 2.4 * inverse + 3 * inverse**2 + 5.35 * inverse**4
+
+
+def compute_skewed_error(mean: float, variance: float, count: float) -> float:
+    """Return half the width of Wilson's 95% interval for a rare kind of client that the sample may lack.
+
+    Student's interval shrinks with such a sample's variance. If those clients are `distance` from `mean` and
+    shift it by `error`, they add error * (distance - error) to the variance. This solves for that error.
+    """
+    distance = max(abs(mean), _UNSAMPLED_DEVIATIONS * math.sqrt(variance))
+    weight = 1 + count / _NORMAL_QUANTILE**2
+    return (distance + math.sqrt(distance**2 + 4 * weight * variance)) / (2 * weight)
 
 
 def clamp_value(value: float, centre: float, radius: float) -> float:
@@ -122,22 +135,26 @@ class PooledStatistics:
             return None
         sets = self._list_counted_sets("evaluated_count")
         client_count = median_low(count for _, count in sets) / len(self.rounds)
+        effective_count = client_count / _MEDIAN_DEVIATIONS[len(sets)] ** 2
         if self._has_noise:
-            variance, factor = (
-                1 - clamp_value(max(abs(mean.value) - mean.error, 0), 0, 1) ** 2,
-                _NORMAL_QUANTILE,
+            variance = 1 - clamp_value(max(abs(mean.value) - mean.error, 0), 0, 1) ** 2
+            error = sample_error = _NORMAL_QUANTILE * math.hypot(
+                mean.error, math.sqrt(variance / effective_count)
             )
         else:
             variance = median(self._estimate_variance(sums, 0) for sums, _ in sets)
             factor = compute_interval_factor(max(client_count - 1, 1))
-        error = math.hypot(mean.error, _MEDIAN_DEVIATIONS[len(sets)] * math.sqrt(variance / client_count))
+            sample_error = factor * math.sqrt(variance / effective_count)
+            skewed_error = compute_skewed_error(clamp_value(mean.value, 0, 1), variance, effective_count)
+            error = max(sample_error, skewed_error)
         return Gain(
             version=last.candidate_version,
             first_version=first.candidate_version,
             reference_version=last.reference_version,
             value=0.0 - self._clip * clamp_value(mean.value, 0, 1),
-            error=self._clip * factor * error,
+            error=self._clip * error,
             clip=self._clip,
+            skew_allowance=self._clip * (error - sample_error),
         )
 
     def compute_rise_score(self, margin_nats: float) -> float:

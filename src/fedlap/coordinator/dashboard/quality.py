@@ -31,9 +31,10 @@ def _find_larger_gain(job: JobStatus, latest: Gain) -> Gain | None:
         if (gain := summary.gain)
         and not gain.reference_version
         and gain.version < latest.first_version
-        and gain.value - latest.value > _BEST_GAIN_ERROR_FACTOR * math.hypot(gain.error, latest.error)
+        and gain.value - latest.value
+        > _BEST_GAIN_ERROR_FACTOR * math.hypot(gain.sample_error, latest.sample_error)
     ]
-    return max(gains, key=lambda gain: gain.value - gain.error, default=None)
+    return max(gains, key=lambda gain: gain.value - gain.sample_error, default=None)
 
 
 def _find_narrower_gain(job: JobStatus, latest: Gain) -> Gain | None:

@@ -86,7 +86,7 @@ def _compute_threshold(
     def compute_gain_bound(gain: Gain | None) -> float:
         if gain is None:
             return 0.0
-        return compute_unclipped_mean(max(gain.value + gain.error / 2, 0), gain.clip, deviation)
+        return compute_unclipped_mean(max(gain.value + gain.sample_error / 2, 0), gain.clip, deviation)
 
     thresholds = [(math.inf, 0)]
     if not accepted_version:

@@ -12,7 +12,7 @@ from fedlap.protocol.accountability import MatrixType
 from fedlap.protocol.errors import InvalidInputError
 
 MIN_KEPT_SHARE = 0.95
-# The largest measured loss of the gain per squared relative error.
+# Of the gain, per squared relative error. Measured costs range from 0 to 0.6, so this bounds no share.
 _MAX_COST_PER_SQUARED_ERROR = 0.3
 
 ComputeLoss = Callable[[Path, int], float]
