@@ -1332,6 +1332,7 @@ components:
         value: {type: number}
         error: {type: number}
         clip: {type: number}
+        skew_allowance: {type: number, default: 0, description: The part of `error` for kinds of chat that a small sample may lack.}
       required: [version, first_version, reference_version, value, error, clip]
     JobQuality:
       description: What the evaluations up to a job's latest commit show.
