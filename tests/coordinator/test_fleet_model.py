@@ -35,7 +35,6 @@ def test_an_uneven_fleet_hides_its_transfers():
     assert figures["mean_upload_bits"] > 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan assumes narrower uploads")
 def test_an_uneven_fleet_trains_the_work_that_its_plans_expect(monkeypatch):
     expected_works, plan_next_cohort = [], Scheduler.plan_next_cohort
 

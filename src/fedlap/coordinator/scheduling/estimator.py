@@ -1,7 +1,7 @@
 """One model of the clients' times: log training time = block cost + client offset. No I/O."""
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from statistics import median, median_low
@@ -38,6 +38,7 @@ _MAX_LOG_SECONDS = 16.0
 # Steps that clients lose beyond the plan reveal delays that none of them measures. They act two rounds later.
 _SHORTFALL_TOLERANCE = 0.03
 _SHORTFALL_GAIN = 0.5
+_WORK_FACTOR_ROUNDS = 8
 
 
 class FleetEstimator:
@@ -56,6 +57,7 @@ class FleetEstimator:
         """That of a member without one. Unlike _median_offset, no single client controls it."""
         self._rates: LinkRates | None = None
         self.delivery_share = UNMEASURED_DELIVERY_SHARE
+        self._work_factors = deque([1.0], _WORK_FACTOR_ROUNDS)
 
     @property
     def median_block_seconds(self) -> dict[int, float]:
@@ -115,6 +117,10 @@ class FleetEstimator:
         shortfall = plan.median_step_share - median(step_counts) / step_budget
         self._unmeasured_seconds += _SHORTFALL_GAIN * (shortfall - _SHORTFALL_TOLERANCE) * plan.train_seconds
         self._unmeasured_seconds = min(max(self._unmeasured_seconds, 0.0), plan.train_seconds)
+        required_count = self._job.spec.clients_per_round
+        work = min(sum(sorted(step_counts)[-required_count:]) / (required_count * step_budget), 1.0)
+        if plan.modelled_work > 0:
+            self._work_factors.append(work / plan.modelled_work)
 
     def estimate_fleet(
         self, clients: Collection[InvitedClient], block: int, budget_share: float = 1.0
@@ -178,6 +184,7 @@ class FleetEstimator:
             commit_seconds=self.commit_seconds,
             delay_seconds=self._delay_seconds,
             delivery_share=self.delivery_share,
+            work_factor=median(self._work_factors),
         )
 
     def _get_block_seconds(self, block: int) -> float:

@@ -63,6 +63,8 @@ class FleetEstimate:
     """As in PaceReport. It occupies neither the processor nor the link."""
     has_standby_clients: bool = False
     """A slow client can then skip a round, and so use the whole window of the next."""
+    work_factor: float = 1.0
+    """Counted work / modelled_work in recent rounds. It corrects the expectation, and changes no decision."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -83,6 +85,8 @@ class PeriodPlan:
     """As in Assignment."""
     counted_work: float
     """Expected steps of the best clients_per_round updates / their local_steps."""
+    modelled_work: float
+    """The same without work_factor."""
     median_step_share: float
     delivery_share: float
     reasons: tuple[str, ...]
@@ -169,10 +173,8 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         for size in np.linspace(min_size, job.max_cohort_size, 11).round().astype(int).tolist()
     }
     min_work = safe_works[job.max_cohort_size] - _WORK_TOLERANCE
-    cohort_size, work = (
-        min(size for size, item in safe_works.items() if item >= min_work),
-        float(works[index]),
-    )
+    cohort_size = min(size for size, item in safe_works.items() if item >= min_work)
+    work = min(fleet.work_factor * float(works[index]), 1.0)
 
     is_link_bound = required_seconds > _PERIOD_FACTOR * fleet.train_seconds
     is_limited = required_seconds >= period_seconds
@@ -187,6 +189,7 @@ def plan_round(job: JobDescriptor, fleet: FleetEstimate) -> PeriodPlan:
         cohort_size=cohort_size,
         max_stripes=_count_releasable_stripes(job, fleet, period_seconds, cohort_size),
         counted_work=work,
+        modelled_work=float(works[index]),
         delivery_share=fleet.delivery_share,
         median_step_share=float(np.median(step_shares[index])),
         reasons=(
