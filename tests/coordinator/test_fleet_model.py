@@ -164,7 +164,6 @@ def test_replacing_a_dropout_does_not_spend_the_budgets_of_all_ready_clients():
     assert [job.phase for job in jobs] == ["finished"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cohort limit is an estimate")
 def test_budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one():
     cases = [(5, 4, 90, 16, 9, 9), (6, 2, 44, 12, 11, 8), (6, 2, 44, 13, 11, 8)]
     services = [run_partial_fleet(*item, dropout_fraction=share) for item in cases for share in (0.0, 0.06)]

@@ -93,6 +93,11 @@ class BudgetSupply:
             return max(self._initial_client_counts, default=0)
         return self._count_unassigned_rounds(client_id, check_in.budget)
 
+    def get_sampled_count(self, client_id: str) -> int:
+        """The same from the client's last report in the sample, or 0 if it has none."""
+        client = self._get_measured_clients().values.get(client_id)
+        return self._count_unassigned_rounds(client_id, client.budget) if client and client.budget else 0
+
     def describe_shortage(self, loading_count: int) -> str | None:
         """Return why round 1 must not open, with the remedy. A stated fleet_size overrides the estimate.
 
@@ -124,12 +129,7 @@ class BudgetSupply:
         if (round_count := job.spec.rounds - max(self._member_ids, default=0)) == 0:
             return math.inf
         self.read_sample()
-        measured, client_counts = self._get_measured_clients(), self._client_counts.copy()
-        for client_id, client in measured.values.items():
-            if client.budget:
-                client_counts[self._count_affordable_rounds(client_id, client.budget)] -= measured.weight
-                client_counts[self._count_unassigned_rounds(client_id, client.budget)] += measured.weight
-        version = min(self._member_ids, default=1) - 1
+        client_counts, version = self._count_unassigned_clients(), min(self._member_ids, default=1) - 1
         client_count = self._known_count + self._predict_arrivals(round_count, version)
         limit = self._estimate_update_count(client_counts, round_count, client_count) / round_count
         if job.spec.fleet_size is not None or version > 0:
@@ -139,6 +139,33 @@ class BudgetSupply:
         update_count = self._estimate_update_count(client_counts, round_count, client_count)
         surplus_count = update_count - round_count * job.min_updates
         return min(limit, job.min_updates + surplus_count / (job.open_round_count + 1))
+
+    def count_surplus_updates(self, round_count: int) -> float:
+        """Return the surplus_count of a BudgetReserve for the last `round_count` rounds.
+
+        It is infinite if the clients cannot pay for those anyway, because a reserve would save nothing.
+        """
+        self.read_sample()
+        client_counts, version = self._count_unassigned_clients(), min(self._member_ids, default=1) - 1
+        if round_count <= 0 or not (measured_count := client_counts.total()):
+            return math.inf
+        update_count, initial_count = (
+            sum(min(key, round_count) * count for key, count in counts.items())
+            for counts in (client_counts, self._initial_client_counts)
+        )
+        unmeasured_count = self._known_count + self._predict_arrivals(round_count, version) - measured_count
+        update_count += int(max(unmeasured_count, 0) * initial_count / measured_count)
+        surplus_count = update_count - round_count * self._job.min_updates
+        return surplus_count if surplus_count >= 0 else math.inf
+
+    def _count_unassigned_clients(self) -> Counter[int]:
+        """Return the measured clients, by the rounds that they can pay for after their open ones."""
+        measured, client_counts = self._get_measured_clients(), self._client_counts.copy()
+        for client_id, client in measured.values.items():
+            if client.budget:
+                client_counts[self._count_affordable_rounds(client_id, client.budget)] -= measured.weight
+                client_counts[self._count_unassigned_rounds(client_id, client.budget)] += measured.weight
+        return client_counts
 
     def _estimate_update_count(
         self, client_counts: Counter[int], round_count: int, client_count: float, loading_count: int = 0

@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling import round_machine as events
+from fedlap.coordinator.scheduling.budget_reserve import BudgetReserve
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.forecast import USEFUL_FIT, Forecast, RoundSpan
 from fedlap.coordinator.scheduling.invitations import Invitations
@@ -39,6 +40,8 @@ _REFRESH_SECONDS_PER_CLIENT = 5e-5
 _CATCH_UP_FACTOR = 1.5
 # An open round admits at least this share of a cohort at once, because each change wakes every client.
 _MIN_ADMISSION_SHARE = 0.03
+# A round waits this many periods for clients with budget to spare. Then it spends that of the last rounds.
+_MAX_RESERVE_WAIT_PERIODS = 12
 
 
 class CohortChange(NamedTuple):
@@ -190,9 +193,20 @@ class Scheduler:
         supply = invitations.supply if invitations.is_budget_limited else None
         previous_ids = [key for key in newest.client_ids if key not in invitations.withdrawn_ids]
         fits = self._compute_fits(self._predict_next_span(now), self.open_rounds)
-        client_ids, released_ids = select_cohort(
-            job, readiness.ready, fits, newest.number + 1, previous_ids, invitations.cohort_size, supply
+        ready = {client.client_id: client for client in readiness.ready}
+        allowed_ids = set(
+            self._create_reserve(newest.number + 1).filter_ids(ready | dict.fromkeys(previous_ids))
         )
+        client_ids, released_ids = select_cohort(
+            job,
+            [client for key, client in ready.items() if key in allowed_ids],
+            fits,
+            newest.number + 1,
+            [key for key in previous_ids if key in allowed_ids],
+            invitations.cohort_size,
+            supply,
+        )
+        released_ids |= ready.keys() - allowed_ids
         client_ids = client_ids or newest.client_ids
         if newest.number + 1 == job.spec.rounds:
             released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)
@@ -241,7 +255,26 @@ class Scheduler:
         if self.plan is not None:
             # A cohort that is already at min_size must rotate by budget too.
             planned_size = self.plan.cohort_size
-            invitations.limit_cohort_size(min(planned_size, self._cohort_limit), limit < planned_size)
+            surplus_count = (
+                self._create_reserve(self.open_rounds[-1].number + 1).surplus_count
+                if self.open_rounds
+                else math.inf
+            )
+            invitations.limit_cohort_size(
+                min(planned_size, self._cohort_limit), min(limit, surplus_count) < planned_size
+            )
+
+    def _create_reserve(self, last_round: int) -> BudgetReserve:
+        """Return what the rounds after `last_round` need."""
+        round_count, invitations = self.descriptor.spec.rounds - last_round, self.invitations
+        supply = invitations.supply
+
+        def get_affordable_count(client_id: str) -> int:
+            if client := invitations.clients.get(client_id):
+                return supply.get_affordable_count(client_id, client.report)
+            return supply.get_sampled_count(client_id)
+
+        return BudgetReserve(supply.count_surplus_updates(round_count), round_count, get_affordable_count)
 
     def _plan_first_cohorts(self, now: float) -> CohortChange:
         job = self.descriptor
@@ -265,6 +298,7 @@ class Scheduler:
             return CohortChange()
         self._next_admission_at = now + newest.plan.period_seconds / _REFRESHES_PER_ROUND
         ready_ids = self._list_candidate_ids(newest, _get_span(newest), self.open_rounds[:-1], USEFUL_FIT)
+        ready_ids = self._create_reserve(newest.number).filter_ids(_exclude_members(ready_ids, newest))
         client_ids = replace_members(newest.client_ids, (), ready_ids, cohort_size)
         is_useful = len(client_ids) - len(newest.client_ids) >= _MIN_ADMISSION_SHARE * cohort_size
         return CohortChange((Cohort(newest.number, client_ids),) * is_useful)
@@ -326,13 +360,18 @@ class Scheduler:
         # Only replacements give a round more than max_size clients in total, so it gets as few as it needs.
         replaceable_ids = oldest.list_replaceable_ids(now)[: max(required_size - max_size, 0)]
         cohorts, replaced_ids = [], set[str]()
+        reserve = self._create_reserve(self.open_rounds[-1].number)
+        if now > oldest.opened_at + _MAX_RESERVE_WAIT_PERIODS * self.invitations.round_seconds:
+            reserve.surplus_count = math.inf
         for item in self.open_rounds:
             removable_ids = [
                 client_id
                 for client_id in replaceable_ids
                 if item is self.open_rounds[0] or client_id not in item.progress.delivered_ids
             ]
-            client_ids = replace_members(item.client_ids, removable_ids, ready_ids, max_size)
+            allowed_ids = reserve.filter_ids(_exclude_members(ready_ids, item))
+            client_ids = replace_members(item.client_ids, removable_ids, allowed_ids, max_size)
+            reserve.record_assignments(_exclude_members(client_ids, item))
             if client_ids != item.client_ids:
                 cohorts.append(Cohort(item.number, client_ids))
                 replaced_ids.update(set(item.client_ids).difference(client_ids))
@@ -426,3 +465,8 @@ class Scheduler:
 
 def _get_span(item: RoundMachine) -> RoundSpan | None:
     return RoundSpan(item.opened_at, item.deadline, item.plan) if item.plan and item.deadline else None
+
+
+def _exclude_members(client_ids: Sequence[str], item: RoundMachine) -> list[str]:
+    member_ids = set(item.client_ids)
+    return [key for key in client_ids if key not in member_ids]
