@@ -87,7 +87,6 @@ def test_no_version_is_sealed_while_a_lost_aggregator_holds_all_its_updates_but_
     assert held_counts == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="a new leader does not know which updates a lost aggregator holds")
 def test_a_new_leader_seals_no_version_while_a_lost_aggregator_holds_all_its_updates_but_one(
     states, monkeypatch
 ):
@@ -107,4 +106,31 @@ def test_a_new_leader_seals_no_version_while_a_lost_aggregator_holds_all_its_upd
 
     monkeypatch.setattr(sealer, "assign_contributions", record_counts)
     assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+    assert held_counts == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no client says where else it sent its update")
+def test_no_version_is_sealed_while_an_aggregator_holds_unreported_updates_of_all_members_but_one(
+    states, monkeypatch
+):
+    held_counts, assign_contributions = [], sealer.assign_contributions
+
+    def record_counts(selection, replies):
+        held_counts.append(count_updates(states["aggregator-1"]))
+        return assign_contributions(selection, replies)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        clients, (holder, other) = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
+        while not list(states[holder.name].list_rounds()):
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.3)
+        async with faults.cut(cluster, [*clients[2:], *cluster.list_hosts("coordinator")], [holder]):
+            async with faults.cut(cluster, clients, [other]):
+                await cluster.wait_until(lambda: count_updates(states[holder.name]) == 2, 60)
+            async with faults.isolate(cluster, holder):
+                await cluster.wait_for_version(1)
+
+    monkeypatch.setattr(sealer, "assign_contributions", record_counts)
+    run_simulation(run_schedule, settings=SETTINGS)
     assert held_counts == [0]

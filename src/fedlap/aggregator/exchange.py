@@ -19,6 +19,7 @@ from fedlap.protocol.node_messages import (
     AddressNotice,
     ExchangeReply,
     ExchangeRequest,
+    HeldUpdates,
 )
 from fedlap.transport.server import create_compressed_response, create_response, get_identity, read_message
 
@@ -43,6 +44,7 @@ class ExchangeService:
         self._coordinators = coordinators
         self._highest = (0, 0)
         self._received_at = time.monotonic()
+        self._held_updates: tuple[HeldUpdates, ...] = ()
         self._lock = asyncio.Lock()
         self._lineage_changed = asyncio.Event()
         self.routes = [
@@ -78,6 +80,8 @@ class ExchangeService:
             if (position := (message.epoch, message.number)) <= self._highest:
                 raise FencedError(f"request {position} does not follow request {self._highest}")
             self._highest, self._received_at = position, received_at
+            if message.held_updates is not None:
+                self._held_updates = message.held_updates
             if message.view is not None:
                 # The sender is running and holds every blob that the view names.
                 self._coordinators.prefer_coordinator(get_identity(request).subject)
@@ -114,5 +118,6 @@ class ExchangeService:
                     fleet_snapshot=snapshot,
                     unadopted_job_ids=self._check_ins.invitations.unadopted_job_ids,
                     contacts=self._check_ins.pop_contacts(),
+                    held_updates=self._held_updates if message.needs_fleet_snapshot else (),
                 ),
             )

@@ -137,6 +137,16 @@ class AddressNotice(Message, frozen=True):
     url: str
 
 
+class HeldUpdates(Message, frozen=True):
+    """The updates of a plain round at one aggregator. The others store it for the next leader."""
+
+    node_id: str
+    incarnation: str
+    job_id: str
+    round: int
+    client_ids: frozenset[str]
+
+
 class ExchangeRequest(Message, frozen=True, kw_only=True):
     """An aggregator refuses an (epoch, number) that is not its highest. It applies the view first."""
 
@@ -159,6 +169,8 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     cursors: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
     """Per job and round, how many entries of the arrival order the leader already has."""
     merges: dict[str, MergeRequest] = msgspec.field(default_factory=dict)
+    held_updates: tuple[HeldUpdates, ...] | None = None
+    """Replaces the stored ones."""
 
 
 class ExchangeReply(Message, frozen=True):
@@ -174,3 +186,5 @@ class ExchangeReply(Message, frozen=True):
     fleet_snapshot: FleetSnapshot | None = None
     unadopted_job_ids: frozenset[str] = frozenset()
     """The jobs of the request's announcement whose view is not loaded. The leader sends them again."""
+    held_updates: tuple[HeldUpdates, ...] = ()
+    """The stored ones, if the request has needs_fleet_snapshot."""
