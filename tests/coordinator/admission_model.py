@@ -53,6 +53,9 @@ class AdmissionModel(Planner):
             if account in (None, job.guarantee.account) and job.guarantee.account not in excluded_accounts
         )
 
+    def record_cost(self, client_id, job_id, cost):
+        self._round_costs[client_id][job_id] = {1: cost}
+
     async def _get_costs(self, account, client_ids, periods, excluded_accounts=()):
         client_ids = self.locales if client_ids is None else client_ids
         costs = [self.sum_costs(key, account, periods, excluded_accounts) for key in client_ids]

@@ -270,9 +270,20 @@ async def test_a_job_finishes_after_a_predecessor_whose_cohort_was_on_its_client
         model.finish_jobs()
 
 
-@pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[UNEVEN_COSTS] * (seed == 7)) for seed in range(40)]
-)
+@pytest.mark.parametrize("seed", range(20))
+async def test_a_continuation_finishes_although_the_remaining_budgets_are_uneven(seed):
+    generator = random.Random(seed)
+    async with run_model(["de"] * generator.choice([8, 16, 40])) as model:
+        origin_id = await model.submit_job()
+        await model.control_job(origin_id, "cancel")
+        for index, client_id in enumerate(model.locales):
+            share = generator.choice([0.0, 0.5, 0.9, 0.99, 1.0][: 2 if index < 4 else None])
+            model.record_cost(client_id, origin_id, share * MAX_TOTAL_COST)
+        await model.submit_job(origin_id, rounds=generator.choice([8, 30]), min_updates=4)
+        model.finish_jobs()
+
+
+@pytest.mark.parametrize("seed", [*range(40), 248, pytest.param(93, marks=UNEVEN_COSTS)])
 async def test_every_admitted_job_finishes_under_random_commands(seed):
     generator, months = random.Random(seed), [("2027-01",), ("2027-02",)] if seed % 2 else [()]
     locales = ["de"] * generator.choice([4, 6, 12]) + ["en"] * generator.choice([4, 12, 30])

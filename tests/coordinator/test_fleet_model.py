@@ -368,6 +368,28 @@ def test_a_short_job_whose_clients_have_spent_part_of_their_budgets_finishes(aff
     assert service.job.phase == "finished"
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_a_job_finishes_if_the_uneven_budgets_of_its_clients_just_pay_for_it(seed):
+    random.seed(1)
+    generator, round_count, min_updates = random.Random(seed), 12, 4
+    scenario = Scenario(
+        rounds=round_count,
+        seed=seed,
+        model=ModelTable(block_count=4, block_parameters=100_000),
+        fleet=FleetTable(population=10, clients_per_round=6, train_seconds=12.0),
+        job={"min_updates": min_updates},
+    )
+    service = Service(scenario, Assumptions())
+    counts = []
+    while not 1.1 <= sum(counts) / (round_count * min_updates) <= 1.3:
+        counts = generator.choices([0, 1, 3, 6, 12], k=len(service.clients))
+    for client, count in zip(service.clients.values(), counts, strict=True):
+        cost = 1.001 * count * service.descriptor.guarantee.budget_per_round
+        client.allowance = Allowance(service.descriptor, cost)
+    service.run_job()
+    assert service.job.phase == "finished"
+
+
 def test_blocks_of_unequal_cost_lose_neither_time_nor_steps():
     figures = run_fleet(Assumptions(block_cost_spread=2.0))
     assert figures["effective_ratio"] < 1.08

@@ -87,15 +87,20 @@ class CostForecast:
 
         Nothing keeps a job off the clients that its plan does not rely on, so its worst case counts.
         Against `planned_ids`, which were admitted together with `usage`, only its reservation does.
+        Several jobs can starve one only together, so the worst case of the others is tested too.
         """
         job_id = usage.job.job_id
 
-        async def is_starved(record: JobRecord) -> bool:
+        async def is_starved(record: JobRecord, are_others_worst_case: bool) -> bool:
             job, usages = (
                 self.descriptors[record.job_id],
                 self.list_usages(record.awaited_job_ids, record.job_id),
             )
-            usages = [item for item in usages if item.job.job_id != job_id]
+            usages = [
+                item._replace(is_worst_case=are_others_worst_case)
+                for item in usages
+                if item.job.job_id != job_id
+            ]
             before, after = await asyncio.gather(
                 self.predict_for_job(job, usages),
                 self.predict_for_job(
@@ -110,8 +115,11 @@ class CostForecast:
             if record.job_id in self.descriptors.keys() - excluded_ids
             and self.has_common_budget(self.descriptors[record.job_id], usage.job)
         ]
-        results = await asyncio.gather(*map(is_starved, records))
-        return [record.job_id for record, result in zip(records, results, strict=True) if result]
+        cases = [(record, False) for record in records]
+        cases += [(record, True) for record in records if record.job_id not in planned_ids]
+        results = await asyncio.gather(*(is_starved(*case) for case in cases))
+        starved_ids = {record.job_id for (record, _), result in zip(cases, results, strict=True) if result}
+        return [record.job_id for record in records if record.job_id in starved_ids]
 
     async def predict_costs(
         self,
