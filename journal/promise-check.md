@@ -446,7 +446,7 @@ Commit 7014f57e has the last product change. Each run had three to five cores, 2
 - Job expiry, drains and the issuer's caps under random faults. They have directed tests only.
 - A refused resumption is accepted if any later job shares the budget. Its amounts are not verified.
 - Large blocks with a large cohort: no run fills an aggregator's upload queue or exhausts its connection grants.
-- A continuation is planned with the clients' mean remaining budget. If that is very uneven, the job can still wait, and says why.
+- A continuation could wait if the remaining budgets were very uneven. [That is fixed](bugs/r6-K22-last-rounds.md).
 - Half of a cohort, or one client when `clients_per_round` is at most 3, can still set long deadlines.
 
 ## Results of release 0.3.0

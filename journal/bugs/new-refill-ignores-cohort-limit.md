@@ -23,8 +23,8 @@ Noise, admission and the clients' accounting are unchanged, and so is a job whos
 Faster check-ins while budgets are scarce saved no further job. The design was chosen on those jobs. On 200 others of 5 to 24 rounds, from `scarce_budgets 1000 100 0.06`, **10 ran out of budget before, and 3 do now.**
 Those three lack only their last round.
 
-**Still open.** A short job can lack its last round, mostly if a budget pays for every round but one. `min_updates` clients must then each skip a round, and the few others may be absent or not yet invited.
-No estimate can exclude that, because clients can leave at any time. `budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one` is expected to fail.
+**Fixed later,** by [a reserve](r6-K22-last-rounds.md). A short job could lack its last round, mostly if a budget pays for every round but one. `min_updates` clients must then each skip a round, and the few others may be absent or not yet invited.
+No estimate can exclude that, because clients can leave at any time. `budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one` was expected to fail.
 
 | Rejected | Why |
 |---|---|

@@ -8,8 +8,13 @@
 If the round cannot do without the exposed update and the aggregator still registers, the leader refuses the registration, and it starts afresh.
 
 A shorter timeout was my first plan. On a congested link one exchange can take a minute, so it would have deleted updates again and again.
-The leader knows only what was reported to it: an update that arrived after the last exchange, or before a failover, is not included.
+
+A new leader at first knew none of this. The leader now sends each aggregator the others' holdings that can be all of a plain selection but one, that is of `min_updates - 1` or more, and the next leader gets them with its first exchange.
+Waiting 110 s for every unheard aggregator was rejected, because the loss of one machine with both roles would stop every plain job for that long. The replicated record would need a write per upload.
+
+**Still open.** An update that arrived after the aggregator's last exchange is not included, and neither is one that no other running aggregator has stored. Only the client knows of it, so a fix needs a header that names the update's earlier holders, in every client.
+`test_no_version_is_sealed_while_an_aggregator_holds_unreported_updates_of_all_members_but_one` is expected to fail.
 
 **Tests.** `tests/deterministic/test_lost_aggregators.py`. Both scripts pass.
 
-**Cost.** After 100 s without a leader, clients send their updates again. A plain round with no spare update waits up to 110 s if a silent aggregator has all the others.
+**Cost.** After 100 s without a leader, clients send their updates again. A plain round with no spare update waits up to 110 s if a silent aggregator has all the others, now also after a failover. The exchange has two more fields.

@@ -18,7 +18,7 @@ A resumption without a competing job asks no key holder, so a pause alone costs 
 with retention, periods and a constant clock. It has no failover, because admission keeps nothing in a leader's memory. All six scripts pass.
 
 **Still open.** A reservation estimates which clients a job charges, and a job that overlaps a few clients can charge them more. A continuation or a job with `min_updates = clients_per_round` then runs short.
-Seed 7 is expected to fail. These seeds also chose the design:
+Seed 93 is expected to fail. These seeds also chose the design:
 
 | Design | Seeds in which a job ran short |
 |---|---|
@@ -27,7 +27,17 @@ Seed 7 is expected to fail. These seeds also chose the design:
 | **And all of the admitted job's spending is on the other job's clients** | 9 of 600 |
 | And the other job must keep whole cohorts, not `min_updates` | 16 of 600: the new job waits more often, and then finds less than its plan |
 
-Planning every job against the others' worst case was not tried, because it would refuse any narrow job beside a large one. An exact rule needs a limit per client and job that the clients enforce, which changes the job format.
+A second attempt ran seeds 0 to 599 on later code. Its one adopted change refuses no job: several jobs can starve one only together, so the test is repeated with the others' worst case (seeds 7 and 248).
+
+| Design | Seeds in which a job ran short | Admitted jobs |
+|---|---|---|
+| Before | 16 | 5,374 |
+| **(a) The others' worst case in the test of a running job** | 10 | 5,380 |
+| (b) A job is planned again if it would run short with the others' share of its clients four standard deviations higher | 14 | 5,301 |
+| (c) As (b), with all their cohorts on its clients, and twice `budget_per_round` for each update | 7 | 5,080 |
+| (a), (b) and that cost of an update | 2 | 5,075 |
+
+None is exact. The last two assume that a job at the total limit spends nearly every budget, so they would refuse jobs that finish today, also in large fleets. An exact rule needs a limit per client and job that the clients enforce, which changes the job format.
 
 Two uses of wall clocks remain, and neither decides a budget: the allocator's tie between equal priorities, and which four ended jobs the aggregators are told of without a lookup.
 
