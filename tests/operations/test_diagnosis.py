@@ -28,7 +28,7 @@ from tests.support.cluster import provision_cluster
 UNREACHABLE = UnavailableError("connection refused")
 
 
-def create_status(number, role, aggregators=(), epoch=1, awaited=(), missing_blob_count=0):
+def create_status(number, role, aggregators=(), epoch=1, awaited=(), missing_blob_count=0, lost_blobs=()):
     replica = ReplicaStatus(
         node_id=f"coordinator-{number}",
         role=role,
@@ -36,6 +36,7 @@ def create_status(number, role, aggregators=(), epoch=1, awaited=(), missing_blo
         record_epoch=epoch,
         record_index=7,
         missing_blob_count=missing_blob_count,
+        lost_blobs=lost_blobs,
         leader_id=None,
         awaited_peer_ids=awaited,
     )
@@ -125,6 +126,20 @@ def test_majority_without_a_leader_and_backfill_are_reported():
         ("catching_up", "coordinator-2"),
         ("catching_up", "coordinator-3"),
     ]
+
+
+def test_status_names_a_lost_blob_and_no_count_for_a_replica_without_a_record():
+    digest = "ab" * 32
+    report = diagnose_statuses(
+        create_status(1, "leader"),
+        create_status(2, "follower", missing_blob_count=1, lost_blobs=(digest,)),
+        create_status(3, "recovering"),
+    )
+    lost, recovering = (
+        item for item in report.problems if item.node_id in ("coordinator-2", "coordinator-3")
+    )
+    assert (lost.code, recovering.code) == ("blob_lost", "catching_up")
+    assert digest in lost.message and "backup" in lost.fix and "0 blobs" not in recovering.message
 
 
 def test_aggregator_problems_are_reported():

@@ -27,7 +27,9 @@ def test_empty_replica_joins_and_fetches_the_lost_blob_once_it_is_restored(repli
         assert await wait_for_commits(cluster)
         assert empty.image.list_missing_blobs() == {digest}
         assert empty.participant.get_status().missing_blob_count == 1
+        assert await wait_until(lambda: empty.participant.get_status().lost_blobs == (digest,), 5.0)
         leader.image.blobs[digest] = True
+        assert await wait_until(lambda: empty.participant.get_status().lost_blobs == (), 10.0)
         return await finish_schedule(cluster)
 
     assert not run_in_virtual_time(run_schedule())

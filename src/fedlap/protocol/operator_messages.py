@@ -335,6 +335,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     record_index: int
     missing_blob_count: int
     leader_id: str | None
+    lost_blobs: tuple[str, ...] = ()
+    """The digests of the first few missing blobs of which no peer has an intact copy either."""
     awaited_peer_ids: tuple[str, ...] = ()
     """Peers without which recovery or a commit cannot proceed."""
     silent_peer_ids: tuple[str, ...] = ()

@@ -37,6 +37,7 @@ PROBE_PAUSE_RATIO = 4
 LINK_PROBE_SECONDS = 1.0
 """The interval of a follower's requests to the leader, and their least timeout."""
 _SPARE_CONNECTION_COUNT = 3
+_MAX_REPORTED_BLOBS = 3
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +93,7 @@ class Participant:
             record_epoch=replica.record.epoch,
             record_index=replica.record.index,
             missing_blob_count=len(replica.missing_blobs),
+            lost_blobs=tuple(sorted(replica.lost_blobs & replica.missing_blobs)[:_MAX_REPORTED_BLOBS]),
             leader_id=leader_id,
             awaited_peer_ids=self._list_awaited_peers(),
             silent_peer_ids=leadership.list_unresponsive_peers() if leadership else (),

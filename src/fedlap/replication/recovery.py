@@ -135,11 +135,13 @@ async def backfill_blobs(replica: Replica) -> None:
     while replica.is_recovered:
         record, missing_blobs = replica.record, set(replica.missing_blobs)
         if not missing_blobs:
+            replica.lost_blobs = set()
             await replica.changes.wait_for_change(RETRY_SECONDS)
             continue
         lost_blobs: set[str] = set()
         try:
             lost_blobs = await replica.fetcher.fetch_blobs(missing_blobs, replica.membership.own_id)
+            replica.lost_blobs = lost_blobs
             await replica.recheck_blobs(missing_blobs)
         except (UnavailableError, OSError) as error:
             logger.warning("backfill of %d blobs failed and is retried: %s", len(missing_blobs), error)

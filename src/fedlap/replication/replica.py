@@ -77,6 +77,8 @@ class Replica:
         self.live_blobs = BlobGraph()
         self.missing_blobs: set[str] = set()
         """Live blobs that are absent from the disk."""
+        self.lost_blobs: set[str] = set()
+        """Those that every peer reported absent in the latest complete backfill."""
         self.superseded_blobs: set[str] = set()
         """A committed record after `record` does not reference these, so a full disk deletes them."""
         self.change_observers: list[Callable[[GraphChange], None]] = []

@@ -103,13 +103,26 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 f"It is readmitted once the leader reaches it, and all other {wording.noun}s that are not "
                 "excluded run and can write to their disks.",
             )
-        elif replica.role == "recovering" or replica.missing_blob_count:
+        elif replica.lost_blobs:
+            yield Problem(
+                "blob_lost",
+                node_id,
+                f"{node_id} lacks {format_count(replica.missing_blob_count, 'blob')}, and no {wording.noun} "
+                f"has an intact copy of {' or '.join(replica.lost_blobs)}.",
+                "Copy each such file from a backup or a former disk into its data/blobs/; "
+                "see docs/runbook.md#a-disk-is-corrupt.",
+            )
+        elif replica.missing_blob_count:
             yield Problem(
                 "catching_up",
                 node_id,
                 f"{node_id} is catching up and lacks {format_count(replica.missing_blob_count, 'blob')}.",
                 "Wait. If the count does not fall, check its log and its free disk space.",
             )
+        elif replica.role == "recovering":
+            message = f"{node_id} is catching up with its peers."
+            fix = "Wait. If this persists, check its log and its free disk space."
+            yield Problem("catching_up", node_id, message, fix)
 
 
 def _describe_restarts(reports: Sequence[ReplicaReport], missing_id: str, wording: Wording) -> str:
