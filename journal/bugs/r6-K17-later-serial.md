@@ -12,3 +12,7 @@ ended with "the restored cluster awaits its aggregators" after 30 s, and passes 
 **Why the variants fail.** The unwanted machine and a legitimate replacement from an old copy present the same evidence: a valid key, a higher serial, and no knowledge of the listed
 machine. Only a committed command can separate them, and `replace` is the remedy for the states in which nothing commits. Accepting that command during a restore would accept it from a revoked
 operator. Refusing serials from the future only delays the admission by the clock's error.
+
+**A second review** wrote no code. Let copy X replace the node before the revocation, on a clock that is a day fast, or a day after the revocation on a correct one. The machine has the same bytes in both cases,
+and can first connect at the same time. So no rule on serials or clocks refuses only the first, and a fix must also refuse the second, which `replace` promises to admit from any copy.
+That needs no commit if each token and machine certificate lists its predecessors, and `replace` can be told one. It would change both formats and the merge of lists by maximum, and refuse every undeployed replacement of 0.5.0.
