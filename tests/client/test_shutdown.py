@@ -5,6 +5,8 @@ import subprocess
 import sys
 import threading
 
+import pytest
+
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -47,6 +49,28 @@ def test_process_exits_normally_during_an_abandoned_pytorch_call() -> None:
 def test_process_exits_normally_while_a_running_client_has_pytorch_calls() -> None:
     program = BUSY_TRAINER_PROGRAM + "thread.submit(multiply_matrices)"
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+
+
+# Handlers run in reverse order, so this one runs after the library's.
+SURVIVING_THREAD_PROGRAM = """
+import atexit, threading, time
+atexit.register(lambda: print(thread.stop_thread(None), [item.name for item in threading.enumerate()]))
+from fedlap.client.compute.worker_thread import WorkerThread
+def run_steps():
+    step_event.set()
+    while True:
+        time.sleep(0.01)
+step_event, thread = threading.Event(), WorkerThread("trainer")
+thread.submit(run_steps)
+step_event.wait()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit handler ends the thread")
+def test_exit_ends_a_call_but_runs_no_thread_local_destructor() -> None:
+    """After an interrupted backward pass, PyTorch's would abort an interpreter that is finalising."""
+    output = subprocess.check_output([sys.executable, "-c", SURVIVING_THREAD_PROGRAM], text=True, timeout=120)
+    assert output == "True ['MainThread', 'trainer']\n"
 
 
 # As a ctypes callback or a __del__ method does, the step discards the SystemExit of the exit handler.
