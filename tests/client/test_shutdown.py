@@ -5,8 +5,6 @@ import subprocess
 import sys
 import threading
 
-import pytest
-
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -66,7 +64,6 @@ step_event.wait()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit handler ends the thread")
 def test_exit_ends_a_call_but_runs_no_thread_local_destructor() -> None:
     """After an interrupted backward pass, PyTorch's would abort an interpreter that is finalising."""
     output = subprocess.check_output([sys.executable, "-c", SURVIVING_THREAD_PROGRAM], text=True, timeout=120)

@@ -2,6 +2,7 @@
 
 import atexit
 import ctypes
+import math
 import queue
 import threading
 import time
@@ -13,8 +14,9 @@ from typing import Any, TypeVar
 ResultT = TypeVar("ResultT")
 
 _EXIT_TIMEOUT_SECONDS = 30.0
+_POLL_SECONDS = 0.01
 
-_running_threads: dict[threading.Thread, queue.SimpleQueue[Callable[[], None] | None]] = {}
+_running_threads: set["WorkerThread"] = set()
 _exit_event = threading.Event()
 
 
@@ -28,13 +30,10 @@ def _end_abandoned_calls() -> None:
     deadline = time.monotonic() + _EXIT_TIMEOUT_SECONDS
     _exit_event.set()
     threads = _running_threads.copy()
-    for thread, calls in threads.items():
-        calls.put(None)
-        ctypes.pythonapi.PyThreadState_SetAsyncExc(
-            ctypes.c_ulong(thread.ident or 0), ctypes.py_object(SystemExit)
-        )
     for thread in threads:
-        thread.join(deadline - time.monotonic())
+        thread.raise_exit()
+    for thread in threads:
+        thread.stop_thread(deadline - time.monotonic())
 
 
 def raise_if_exiting() -> None:
@@ -57,6 +56,7 @@ class WorkerThread:
     def __init__(self, name: str) -> None:
         self._calls: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._run_calls, name=name, daemon=True)
+        self._is_blocked = False
 
     def submit(self, function: Callable[..., ResultT], /, *arguments: Any) -> Future[ResultT]:
         future: Future[ResultT] = Future()
@@ -65,21 +65,31 @@ class WorkerThread:
             self._thread.start()
         return future
 
+    def raise_exit(self) -> None:
+        thread_id = ctypes.c_ulong(self._thread.ident or 0)
+        ctypes.pythonapi.PyThreadState_SetAsyncExc(thread_id, ctypes.py_object(SystemExit))
+
     def stop_thread(self, timeout_seconds: float | None = 0.0) -> bool:
-        """End the thread after the submitted calls. Return whether it has ended within `timeout_seconds`."""
+        """End the thread after the submitted calls. Return whether they have ended within the timeout."""
         self._calls.put(None)
-        if self._thread.ident is not None:
-            self._thread.join(timeout_seconds)
-        return not self._thread.is_alive()
+        deadline = time.monotonic() + (math.inf if timeout_seconds is None else timeout_seconds)
+        while (is_busy := self._thread.is_alive() and not self._is_blocked) and time.monotonic() < deadline:
+            self._thread.join(_POLL_SECONDS)
+        return not is_busy
 
     def _run_calls(self) -> None:
         try:
-            _running_threads[self._thread] = self._calls
+            _running_threads.add(self)
             while (call := self._calls.get()) is not None and not _exit_event.is_set():
                 call()
                 del call  # It references the result, which can be as large as a block.
         finally:
-            del _running_threads[self._thread]
+            _running_threads.discard(self)
+            if _exit_event.is_set():
+                # A thread's end runs native destructors after join has returned. PyTorch's take the
+                # interpreter lock, and so would abort the process too.
+                self._is_blocked = True
+                threading.Event().wait()
 
 
 def submit_to_new_thread(name: str, function: Callable[[], ResultT]) -> Future[ResultT]:
