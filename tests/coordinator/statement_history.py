@@ -44,6 +44,11 @@ PERIOD_MONTHS = {
 }
 """Each client has undated chats, and chats on the first day of each month."""
 ALL_MONTHS = set(range(7))
+KEYS_OF_0_5_0 = (
+    *("format_version", "jobs", "cost_ledger", "revocation_log", "enrolled_count", "credentials_summary"),
+    *("issuer_counts", "released_enrolled_count"),
+)
+"""Of the key holders' record."""
 
 
 def is_private(cost, epsilon, delta):
@@ -217,7 +222,15 @@ class History(Planner):
             yield
         state = self.store.state
         jobs = tuple(replace(job, source_versions=None, cost_limits=None) for job in state.jobs)
-        state = ServiceState(jobs=jobs, ended_job_ids=state.ended_job_ids, audit_log=state.audit_log)
+        state = ServiceState(
+            cluster_id="first", jobs=jobs, ended_job_ids=state.ended_job_ids, audit_log=state.audit_log
+        )
+        if self.holders.record.payload:
+            fields = json.loads(self.holders.record.payload).items()
+            self.holders.record.payload = encode_message(
+                {key: item for key, item in fields if key in KEYS_OF_0_5_0}
+            )
+            await self.holders.restart()
         self.store.state = await complete_job_records(state, self.blobs)
 
     async def merge_directory(self, directory):

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.coordinator.api.budgets import fetch_budgets
+from fedlap.coordinator.state.service_state import ServiceState
+from fedlap.coordinator.upgrade import complete_job_records
 from fedlap.key_holder import maintenance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -196,6 +198,29 @@ async def test_cumulative_bound_outlasts_a_job_of_0_5_0_unless_that_record_was_r
         job = await history.run_job(periods=FEBRUARY)
     expected = "No bound over all periods is known" if is_restored else "epsilon is at most 12.2."
     assert expected in describe_privacy(job.descriptor)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its jobs identify a record of 0.5.0")
+@pytest.mark.parametrize("event", ["restore", "restore_and_empty_key_holders", "new_cluster"])
+async def test_no_bound_is_stated_if_jobs_of_0_5_0_may_be_missing_from_a_record_without_jobs(tmp_path, event):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        async with history.run_release_0_5_0():
+            if event != "new_cluster":
+                history.restore_state(history.store.state)
+        if event == "new_cluster":
+            history.store.state = await complete_job_records(ServiceState(), history.blobs)
+        elif event == "restore_and_empty_key_holders":
+            await history.restart_empty()
+        job = await history.run_job(periods=FEBRUARY)
+    assert "No bound over all periods is known" in describe_privacy(job.descriptor)
+
+
+async def test_restore_of_this_release_s_record_without_jobs_keeps_the_bound(tmp_path):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        history.restore_state(await complete_job_records(ServiceState(), history.blobs))
+        history.store.state = await complete_job_records(history.store.state, history.blobs)
+        job = await history.run_job(periods=FEBRUARY)
+    assert "epsilon is at most 8." in describe_privacy(job.descriptor)
 
 
 @pytest.mark.parametrize(
