@@ -200,7 +200,6 @@ async def test_cumulative_bound_outlasts_a_job_of_0_5_0_unless_that_record_was_r
     assert expected in describe_privacy(job.descriptor)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its jobs identify a record of 0.5.0")
 @pytest.mark.parametrize("event", ["restore", "restore_and_empty_key_holders", "new_cluster"])
 async def test_no_bound_is_stated_if_jobs_of_0_5_0_may_be_missing_from_a_record_without_jobs(tmp_path, event):
     async with run_history(MONTHLY_POLICY, tmp_path) as history:

@@ -30,6 +30,10 @@ async def complete_job_records(state: ServiceState, blobs: LocalBlobs) -> Servic
     Also replace their privacy statements, which can have bounds that nothing enforced.
     The result follows from durable data alone, so it needs no record of its own.
     """
+    if state.earlier_history is None and state.has_restore():
+        state = replace(state, earlier_history="restored")
+    elif state.earlier_history is None:
+        state = replace(state, earlier_history="complete" if state.cluster_id or state.jobs else "none")
     old_ids = {job.job_id for job in state.jobs if job.source_versions is None}
     if not old_ids:
         return state
@@ -55,7 +59,6 @@ async def complete_job_records(state: ServiceState, blobs: LocalBlobs) -> Servic
         state,
         jobs=tuple(map(mark_interruption, jobs)),
         ended_job_evidence=state.ended_job_evidence.append(*evidence),
-        has_unrecorded_jobs=state.has_restore(),
     )
 
 

@@ -176,7 +176,8 @@ class KeyHolderLeader:
 
     async def list_jobs(self, request: None) -> ledger_api.RecordedJobs:
         await self.store.confirm_state()
-        return ledger_api.RecordedJobs(self.store.budgets.list_jobs(self.store.state))
+        state = self.store.state
+        return ledger_api.RecordedJobs(self.store.budgets.list_jobs(state), state.has_all_jobs)
 
     async def check_coverage(self, request: ledger_api.CoverageRequest) -> ledger_api.Coverage:
         await self.store.confirm_state()

@@ -124,6 +124,8 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     """By name, oldest first."""
     cost_ledger: str | None = None
     """The index blob of the CostLedger."""
+    has_all_jobs: bool = False
+    """No release until 0.5.0 wrote this history. Those kept nothing of an ended job without noise."""
     revocation_log: LogReference[str] = LogReference()
     audit_log: LogReference[AuditEntry] = LogReference()
     unlogged_entry_count: int = 0
@@ -181,7 +183,7 @@ class _FirstFormat(msgspec.Struct):
 def decode_state(payload: bytes | None) -> KeyHolderState:
     """Jobs of earlier formats no longer run, so their keys are dropped. migration.py reads their costs."""
     if not payload:
-        return KeyHolderState()
+        return KeyHolderState(has_all_jobs=True)
     if (first := decode_message(payload, _FirstFormat)).format_version == 1:
         return KeyHolderState(format_version=1, revocation_log=LogReference(tail=first.revocations))
     if first.format_version < FORMAT_VERSION:

@@ -112,6 +112,8 @@ class RecordedJob(Message, frozen=True, kw_only=True):
 
 class RecordedJobs(Message, frozen=True):
     jobs: tuple[RecordedJob, ...] = ()
+    has_all_jobs: bool = False
+    """See KeyHolderState."""
 
 
 class CoverageRequest(Message, frozen=True):

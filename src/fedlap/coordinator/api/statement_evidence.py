@@ -27,7 +27,8 @@ async def add_statement_evidence(
         return costs
     # The key holders release a round before it commits, so their later reply has every round of `state`.
     state = leader.store.state
-    recorded = {job.descriptor_digest: job for job in (await leader.key_holders.list_jobs()).jobs}
+    reply = await leader.key_holders.list_jobs()
+    recorded = {job.descriptor_digest: job for job in reply.jobs}
     account_jobs = [job for job in recorded.values() if job.account == account and not job.is_unused]
     account_costs = [
         job.limits.account_cost if job.limits else math.inf
@@ -42,6 +43,9 @@ async def add_statement_evidence(
     )
     if policy.budget_period is None:
         return costs
+    is_history_known = reply.has_all_jobs or state.earlier_history == "complete"
+    if not is_history_known or state.earlier_history == "restored":
+        return replace(costs, max_cumulative_cost=None)
     return replace(costs, max_cumulative_cost=_bound_cumulative_cost(state, recorded, policy, periods))
 
 
@@ -51,11 +55,7 @@ def _bound_cumulative_cost(
     """Return a bound over all jobs and a new one with `periods`, or None if a job may be missing."""
     evidence = {job.job_id: job.create_evidence() for job in state.jobs}
     evidence |= {item.job_id: item for item in state.ended_job_evidence}
-    if (
-        PLAIN_UPDATES_DIGEST in recorded
-        or state.has_unrecorded_jobs
-        or set(state.ended_job_ids) - evidence.keys()
-    ):
+    if PLAIN_UPDATES_DIGEST in recorded or set(state.ended_job_ids) - evidence.keys():
         return None
     jobs = dict(recorded)
     for item in evidence.values():

@@ -1,6 +1,7 @@
 """The replicated state of the service and its transitions. Nothing here does I/O."""
 
 from collections.abc import Collection, Iterable, Sequence
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -185,8 +186,8 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """Every job that has ended, including the expired ones."""
     ended_job_evidence: Log[JobEvidence] = msgspec.field(default_factory=Log)
     """From each job's end, so neither expiry nor a damaged backup changes it. A job's last entry applies."""
-    has_unrecorded_jobs: bool = False
-    """A record of 0.5.0 or earlier was restored. No party may know the jobs that followed its backup."""
+    earlier_history: Literal["none", "complete", "restored"] | None = None
+    """Under releases until 0.5.0, which wrote None. No party may know the jobs that a restore dropped."""
     revocations: Log[str] = msgspec.field(default_factory=Log)
     draining_node_ids: tuple[str, ...] = ()
     cdn: CdnSettings | None = None
