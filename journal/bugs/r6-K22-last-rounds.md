@@ -12,4 +12,7 @@ K23's recorded cause, a plan from the mean remaining budget, was already gone: `
 **Tests.** `test_budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one` and one seed of `test_a_job_finishes_if_the_uneven_budgets_of_its_clients_just_pay_for_it` fail without the fix.
 `test_a_continuation_finishes_although_the_remaining_budgets_are_uneven` covers the plan.
 
+**Still open.** In `scarce_budgets 1000 100 0.06`, 1 of 200 jobs runs out of budget, where 3 were recorded before. Its refills after dropouts spend the surplus, and the reserve has no margin for what the open rounds lose later.
+`test_budget_is_left_for_the_last_round_after_repeated_dropouts` is expected to fail.
+
 **Cost.** A round of a job with no budget to spare can wait 12 periods for an absent client. A job whose clients leave for good can still run out of budget.

@@ -16,6 +16,6 @@ or for 128 timeouts, and an idle client is offered to it last. Of the 252 choice
 | Prefer clients that have delivered | Their updates already count in the open round, which needs other clients |
 
 **Tests.** In `tests/coordinator/test_allocator.py`: all 252 choices, 50 random pairs of jobs, and clients that fail in both. The simplified job counted stalled clients towards its cohort, which the scheduler does not, so it declined every replacement. That is corrected.
-`test_two_jobs_exchange_the_clients_that_fail_in_only_one` in `tests/deterministic/test_allocation.py` runs the real scheduler and clients.
+`test_two_jobs_exchange_the_clients_that_fail_in_only_one` in `tests/deterministic/test_allocation.py` runs the real scheduler and clients. The script passes: the second job had version 6 after 100 s.
 
 **Cost.** A client that hangs in every job can stall the donor for a timeout, once per 128. An exchange involves two jobs: minima that only a cycle through three could meet are served in turn.

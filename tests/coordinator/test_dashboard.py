@@ -115,6 +115,28 @@ async def test_the_selected_job_stays_while_other_jobs_come_and_go(tmp_path):
             await expect(page.locator("#job")).to_be_hidden()
 
 
+async def test_the_axis_of_a_chart_follows_the_latest_version_without_a_new_point(tmp_path):
+    raise_version_script = """() => {
+        const readJson = Response.prototype.json;
+        const raiseVersion = (key, value) => (value?.charts ? { ...value, latest_version: 400 } : value);
+        Response.prototype.json = async function () {
+            return JSON.parse(JSON.stringify(await readJson.call(this)), raiseVersion);
+        };
+    }"""
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(
+            operator, tmp_path / "model", JobSpec(rounds=4, clients_per_round=3, local_steps=4)
+        )
+        async with run_clients(tmp_path, [TinyTrainer(step_seconds=0.01) for _ in range(3)]):
+            await wait_for_phase(operator, "tiny", "finished")
+        profile = create_access_profile(tmp_path, "viewer", "alice")
+        async with open_dashboard(profile, profile.coordinator_urls[0]) as page:
+            await sign_in(page, profile.token)
+            await expect(page.locator("#updates-chart svg")).to_be_visible()
+            await page.evaluate(raise_version_script)
+            await expect(page.locator("#updates-chart svg")).to_contain_text("400")
+
+
 async def test_a_diverged_job_is_never_shown_as_improving_and_names_the_queue_that_it_blocks(tmp_path):
     spec = JobSpec(rounds=100, clients_per_round=3, local_steps=4)
     async with run_servers(tmp_path) as operator:

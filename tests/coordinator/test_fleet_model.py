@@ -170,6 +170,11 @@ def test_budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one():
     assert {service.job.phase for service in services} == {"finished"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reserve has no margin for later dropouts")
+def test_budget_is_left_for_the_last_round_after_repeated_dropouts():
+    assert run_partial_fleet(8, 2, 260, 20, 13, 6, dropout_fraction=0.06).job.phase == "finished"
+
+
 def test_the_budgets_limit_round_2_before_the_first_plan():
     first, second = run_partial_fleet(10, 4, 1000, 240, 200, None).job.history[:2]
     assert second.assigned_count <= first.assigned_count < 200
