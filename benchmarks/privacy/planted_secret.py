@@ -198,6 +198,7 @@ def print_areas(view, areas, suffix=""):
 def observe_job(arguments, directory):
     generator, dialogues = np.random.default_rng(1), Dialogues(arguments.dialogues)
     spec = JobSpec(
+        range_check="sampled",  # receive_upload transposes the sampled sums, and not those of buckets.
         rounds=300,
         clients_per_round=arguments.clients,
         fleet_size=FLEET_FACTOR * arguments.clients,

@@ -27,7 +27,7 @@ A new descriptor field was rejected: old clients would ignore it, and pay for up
 The clients' difference is within the machine's noise. By calculation, 11,000 of the larger updates in a round of 160 s need 0.6 more cores at the key holders' leader, which now opens such envelopes on threads, and as much over all aggregators.
 No scenario was run again. Updates keep their size: the ring and the levels were the same in 180 plans, because the noise already needs that ring.
 
-**What remains.** These figures are calculated, and no rehearsal was repeated.
+**What remains.** These figures are calculated, and no rehearsal was repeated. `benchmarks.privacy.planted_secret` still measures the sampled check.
 
 - The check limits the L2 norm, which a client can still concentrate. In the rehearsed job, `n` colluding clients can move about `n^2` sums to the clamp, where the sampled check allowed `52 n`.
   So the fix helps against fewer than about 50 of its 6,500 clients, and [1% still ruin a job](../harmful-clients.md#why-no-blinded-check-meets-the-goal). A rehearsal's `"sparse"` update is now that attack.
