@@ -295,6 +295,11 @@ async def test_repair_blob_skips_a_corrupt_peer_and_reports_a_lost_blob(tmp_path
         await services[0].repair_blob(digest)
         assert services[0].blobs.verify_blob(digest)
         await wait_until(lambda: services[1].blobs.verify_blob(digest))
+        # A download that has published its file can still be running, and a repair would join it.
+        replicas = [service._replica for service in services]
+        await wait_until(
+            lambda: not any(each.missing_blobs or each.fetcher.is_downloading for each in replicas)
+        )
 
         for service in services:
             service.blobs.delete_blob(digest)
