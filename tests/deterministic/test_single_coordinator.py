@@ -17,7 +17,6 @@ def test_a_single_coordinator_renews_its_own_lease():
     assert run_simulation(run_schedule, settings=settings).checker.violations == []
 
 
-@pytest.mark.xfail(strict=True, reason="a replica without peers does not probe its disk")
 @pytest.mark.parametrize("node_id", ["coordinator-1", "key-holder-1"])
 def test_status_names_the_hung_disk_of_a_single_replica(node_id):
     async def run_schedule(cluster):
@@ -32,6 +31,7 @@ def test_status_names_the_hung_disk_of_a_single_replica(node_id):
         await asyncio.sleep(20)
         assert await list_stalled_ids() == [node_id]
         cluster.network.hosts[node_id].is_fsync_hung = False
+        await asyncio.sleep(5)
         await cluster.finish_job()
         assert await list_stalled_ids() == []
 

@@ -34,7 +34,6 @@ async def start_recovery(monkeypatch):
     return cluster, empty, cluster.machines[source_ids[0]]
 
 
-@pytest.mark.xfail(strict=True, reason="every download asks the failed source first")
 def test_recovery_continues_from_other_peers_without_a_timeout_per_blob(monkeypatch):
     async def run_schedule():
         cluster, empty, source = await start_recovery(monkeypatch)
@@ -46,7 +45,6 @@ def test_recovery_continues_from_other_peers_without_a_timeout_per_blob(monkeypa
     assert run_in_virtual_time(run_schedule()) == (True, [])
 
 
-@pytest.mark.xfail(strict=True, reason="the status counts only the blobs of the replica's own record")
 def test_status_counts_the_blobs_that_a_recovery_lacks(monkeypatch):
     async def run_schedule():
         cluster, empty, _ = await start_recovery(monkeypatch)

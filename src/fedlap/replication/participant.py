@@ -55,7 +55,9 @@ class Participant:
 
     async def run(self) -> None:
         await self.replica.load_state()
-        probes = [self._watch_disk(), self._watch_link()] if self._membership.peer_ids else []
+        probes = [self._watch_disk()]
+        if self._membership.peer_ids:
+            probes.append(self._watch_link())
         probes.append(release_superseded_blobs(self.replica))
         probes += map(self._keep_connections, self._membership.peer_ids)
         try:
@@ -86,13 +88,14 @@ class Participant:
         is_leader = leader_id == self._membership.own_id
         leadership = self._leadership if is_leader else None
         exclusion = replica.record.exclusion
+        pending_blobs = () if replica.is_recovered else replica.fetcher.pending_blobs
         return ReplicaStatus(
             node_id=self._membership.own_id,
             role="leader" if is_leader else "follower" if replica.is_voter else "recovering",
             promised_epoch=replica.promised_epoch,
             record_epoch=replica.record.epoch,
             record_index=replica.record.index,
-            missing_blob_count=len(replica.missing_blobs),
+            missing_blob_count=len(replica.missing_blobs.union(pending_blobs)),
             lost_blobs=tuple(sorted(replica.lost_blobs & replica.missing_blobs)[:_MAX_REPORTED_BLOBS]),
             leader_id=leader_id,
             awaited_peer_ids=self._list_awaited_peers(),

@@ -13,6 +13,8 @@ MAX_DOWNLOADS_PER_SOURCE = 6
 """As many as a commit adds, so that it needs one round trip."""
 MAX_QUEUED_DOWNLOADS = 1024
 """Per call. A replica that recovers from an empty disk may lack hundreds of thousands of blobs."""
+SOURCE_RETRY_SECONDS = 10.0
+"""A failed source is asked first by one download per interval. Only a success clears its failure."""
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +33,10 @@ class BlobFetcher:
         self.fetched_count = 0
         self.failed_peer_ids: set[str] = set()
         """Peers that were unreachable at the latest attempt to download from them."""
+        self._retry_times: dict[str, float] = {}
+        """By failed peer, the loop's time from which it is asked first again."""
+        self.pending_blobs: set[str] = set()
+        """Those that the running calls of `fetch_blobs` still await."""
         self.denied_blobs: set[str] = set()
         """Blobs that a majority of the replicas reported absent, while the download from another failed."""
 
@@ -45,12 +51,16 @@ class BlobFetcher:
         """
         sorted_digests = sorted(digests)
         lost_blobs: set[str] = set()
-        for start in range(0, len(sorted_digests), MAX_QUEUED_DOWNLOADS):
-            batch = sorted_digests[start : start + MAX_QUEUED_DOWNLOADS]
-            downloads = {digest: self._start_download(digest, source_id) for digest in batch}
-            lost_blobs |= {
-                digest for digest, download in downloads.items() if not await asyncio.shield(download)
-            }
+        self.pending_blobs.update(sorted_digests)
+        try:
+            for start in range(0, len(sorted_digests), MAX_QUEUED_DOWNLOADS):
+                batch = sorted_digests[start : start + MAX_QUEUED_DOWNLOADS]
+                downloads = {digest: self._start_download(digest, source_id) for digest in batch}
+                lost_blobs |= {
+                    digest for digest, download in downloads.items() if not await asyncio.shield(download)
+                }
+        finally:
+            self.pending_blobs.difference_update(sorted_digests)
         return lost_blobs
 
     def cancel_downloads(self) -> None:
@@ -62,6 +72,7 @@ class BlobFetcher:
 
         def forget_download(download: asyncio.Task[bool]) -> None:
             del self._downloads[key]
+            self.pending_blobs.discard(digest)
             if not download.cancelled() and (error := download.exception()):
                 logger.debug("download of blob %s failed: %s", digest, error)
 
@@ -70,21 +81,27 @@ class BlobFetcher:
             self._downloads[key].add_done_callback(forget_download)
         return self._downloads[key]
 
+    def _order_peers(self, source_id: str) -> list[str]:
+        """Each attempt at a silent peer costs a timeout, so failed peers come last."""
+        failed_ids, now = self.failed_peer_ids, asyncio.get_running_loop().time()
+        if source_id in failed_ids and now >= self._retry_times[source_id]:
+            failed_ids, self._retry_times[source_id] = failed_ids - {source_id}, now + SOURCE_RETRY_SECONDS
+        return sorted(self._peer_ids, key=lambda item: (item in failed_ids, item != source_id))
+
     async def _download_blob(self, digest: str, source_id: str) -> bool:
         failure: Exception | None = None
         denial_count = 0
         async with self._semaphores[source_id]:
             if not await self._disk.find_missing_blobs([digest]):
                 return True
-            for peer_id in sorted(
-                self._peer_ids, key=lambda item: (item != source_id, item in self.failed_peer_ids)
-            ):
+            for peer_id in self._order_peers(source_id):
                 try:
                     await self._network.download_blob(peer_id, digest)
                 except NotFoundError:
                     denial_count += 1
                 except UnavailableError as error:
                     self.failed_peer_ids.add(peer_id)
+                    self._retry_times[peer_id] = asyncio.get_running_loop().time() + SOURCE_RETRY_SECONDS
                     failure = error
                 except IntegrityError as error:
                     failure = error
