@@ -22,7 +22,6 @@ def refuse_attestation(*arguments):
     raise UnauthenticatedError("invalid attestation token: Signature has expired")
 
 
-@pytest.mark.xfail(strict=True, reason="the issuer compares no clock")
 async def test_fast_clock_is_a_problem_that_ends_no_client_and_lowers_no_count(fleet, monkeypatch):
     async with fleet.run_issuer():
         await fleet.enrol_device("a")
@@ -45,7 +44,6 @@ async def test_wrong_clocks_of_the_nodes_refuse_no_valid_attestation(fleet, monk
         await fleet.wait_for_enrolled_count(1)
 
 
-@pytest.mark.xfail(strict=True, reason="the error blames the token")
 async def test_status_names_the_clocks_if_its_new_token_has_expired(fleet, monkeypatch):
     def issue_expired_token(issuer, role, subject, *arguments):
         return issue_token(issuer, role, subject, *((-60,) if role == "operator" else arguments))

@@ -132,13 +132,12 @@ async def test_later_profile_counts_once_after_the_loss_of_the_issuer_s_disk(fle
         assert registry.count_devices().active_profile_count == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the issuer ignores subject entries")
 async def test_device_whose_subject_the_key_holders_revoke_leaves_the_count(fleet):
     async with fleet.run_issuer():
         for name in "abc":
             await fleet.enrol_device(name)
         await fleet.add_revocations("subject:a", "subject:later")
-        await wait_until(lambda: has_active_count(fleet, 2), 30)
+        await wait_until(lambda: has_active_count(fleet, 2))
     async with fleet.run_issuer():
         for name in ("a", "later", "d"):
             await fleet.enrol_device(name)

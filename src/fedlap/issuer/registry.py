@@ -32,7 +32,7 @@ _MAX_SHARED_ID_COUNT = 5
 _ROW_KEY_OFFSET = 2**63
 # upgraded_v2 has the rows that release 0.5.0 left in revoked_v1 and revoked.txt.
 # changed_profiles_v2 has what `record_profiles` received, which replaces the rows of the deployed list.
-# A device's `day` is that of its latest renewal, or 0 once it is revoked.
+# A device's `day` is that of its latest renewal, or 0 once it is revoked or in uncounted_v2.
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
@@ -44,6 +44,7 @@ _SCHEMA = """
         hash INTEGER PRIMARY KEY, key INTEGER, previous_key INTEGER, change_day INTEGER, change_count INTEGER
     );
     CREATE TABLE IF NOT EXISTS changed_profiles_v2 (hash INTEGER PRIMARY KEY, expiry REAL);
+    CREATE TABLE IF NOT EXISTS uncounted_v2 (hash INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS day_counts_v1 (day INTEGER PRIMARY KEY, count INTEGER);
     CREATE TABLE IF NOT EXISTS counters_v1 (id INTEGER PRIMARY KEY, content BLOB);
     CREATE TRIGGER IF NOT EXISTS count_enrolment AFTER INSERT ON devices_v1 BEGIN
@@ -54,6 +55,9 @@ _SCHEMA = """
         INSERT INTO day_counts_v1 VALUES (new.day, 1) ON CONFLICT (day) DO UPDATE SET count = count + 1;
     END;
     CREATE TRIGGER IF NOT EXISTS count_revocation AFTER INSERT ON revoked_v1 BEGIN
+        UPDATE devices_v1 SET day = 0 WHERE hash = new.hash;
+    END;
+    CREATE TRIGGER IF NOT EXISTS count_exclusion AFTER INSERT ON uncounted_v2 BEGIN
         UPDATE devices_v1 SET day = 0 WHERE hash = new.hash;
     END;
 """
@@ -151,6 +155,8 @@ class DeviceRegistry:
                 raise ForbiddenError(f"the device {client_id} is revoked")
             if device.key_hash is not None:
                 self._record_key(client_id, device.key_hash, day)
+            if execute("SELECT 1 FROM uncounted_v2 WHERE hash = ?", (key,)).fetchone():
+                day = 0
             if execute("SELECT 1 FROM devices_v1 WHERE hash = ?", (key,)).fetchone():
                 execute("UPDATE devices_v1 SET day = ? WHERE hash = ? AND day != ?", (day, key, day))
                 return
@@ -201,6 +207,12 @@ class DeviceRegistry:
             if is_upgraded:
                 self._connection.executemany("INSERT OR IGNORE INTO upgraded_v2 VALUES (?)", rows)
 
+    def exclude_from_count(self, client_hashes: Iterable[int]) -> None:
+        """The key holders refuse these subjects. They still get tokens, which plain jobs may accept."""
+        rows = [(client_hash - _ROW_KEY_OFFSET,) for client_hash in sorted(client_hashes)]
+        with self._open_transaction():
+            self._connection.executemany("INSERT INTO uncounted_v2 VALUES (?) ON CONFLICT DO NOTHING", rows)
+
     def record_profiles(self, profiles: Iterable[tuple[int, float]]) -> None:
         """Store the hashes and expiries of profiles that were issued, renewed or revoked."""
         rows = list({client_hash - _ROW_KEY_OFFSET: expiry for client_hash, expiry in profiles}.items())
@@ -229,14 +241,15 @@ class DeviceRegistry:
         with self._convert_errors():
             return sum(not execute(query, (compute_row_key(item),)).fetchone() for item in client_ids)
 
-    def count_devices(self) -> IssuerCounts:
-        first_day, counters = get_day() - _ACTIVE_DAY_COUNT, self.counters
+    def count_devices(self, lead_seconds: float = 0.0) -> IssuerCounts:
+        """This host's clock is `lead_seconds` ahead of the time at which devices count as active."""
+        first_day, counters = get_day() - math.ceil(lead_seconds / 86_400) - _ACTIVE_DAY_COUNT, self.counters
         with self._convert_errors():
             query = "SELECT total(count) FROM day_counts_v1 WHERE day >= ?"
             (active_count,) = self._connection.execute(query, (first_day,)).fetchone()
             query = "SELECT total(count), total(count * (day >= ? AND expiry > ?)) FROM profile_counts"
             profile_count, active_profile_count = self._connection.execute(
-                query, (first_day, time.time())
+                query, (first_day, time.time() - lead_seconds)
             ).fetchone()
 
         def add_lost_devices(count: float, min_count: int) -> int:

@@ -16,6 +16,7 @@ from fedlap.issuer.revocations import RevocationMerger
 from fedlap.issuer.viewers import ViewerRevocations
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.issuer_messages import COUNTS_PATH, IssuerCounts
+from fedlap.protocol.operator_messages import MAX_CLOCK_SKEW_SECONDS
 from fedlap.protocol.wording import format_count
 from fedlap.runtime.tasks import run_all
 
@@ -44,13 +45,40 @@ class Reporter:
         }
         self.viewers = ViewerRevocations(self._clients.get("token") or self._clients["credential"])
         self._merger = RevocationMerger(
-            list(self._clients.values()), registry, self.call_registry, settings.lost_revocation_count
+            list(self._clients.values()),
+            registry,
+            self.call_registry,
+            settings.lost_revocation_count,
+            self._record_clock,
         )
+        self._clock_origins: dict[LeaderClient, float] = {}
+        """For each party, the Unix time of its latest reply minus the monotonic time here."""
         self._recorded_at = -math.inf
         self._failure = "it is starting"
 
     async def call_registry(self, method: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.get_running_loop().run_in_executor(self._executor, method, *arguments)
+
+    def _record_clock(self, client: LeaderClient, unix_seconds: float) -> None:
+        self._clock_origins[client] = unix_seconds - time.monotonic()
+
+    def _measure_clock_skew(self) -> float:
+        """Return the seconds by which this clock is ahead of the nearest party's, or 0 within the limit."""
+        own_origin = time.time() - time.monotonic()
+        skew_seconds = min((own_origin - item for item in self._clock_origins.values()), key=abs, default=0.0)
+        return skew_seconds if abs(skew_seconds) > MAX_CLOCK_SKEW_SECONDS else 0.0
+
+    def find_clock_problem(self) -> str | None:
+        if not (seconds := self._measure_clock_skew()):
+            return None
+        return (
+            f"the issuer's clock is {abs(seconds):,.0f} s {'ahead of' if seconds > 0 else 'behind'} that of "
+            "the nodes, so it may refuse valid attestations or issue expired tokens: correct the wrong clock"
+        )
+
+    async def count_devices(self) -> IssuerCounts:
+        """Either clock may be the wrong one. By the earlier one, no active device is omitted."""
+        return await self.call_registry(self._registry.count_devices, max(self._measure_clock_skew(), 0.0))
 
     def find_renewal_problem(self) -> str | None:
         """Return why the issuer must serve no device."""
@@ -89,7 +117,7 @@ class Reporter:
     async def _send_counts(self) -> None:
         registry, start_time = self._registry, time.monotonic()
         if key_holders := self._clients.get("credential"):
-            counts = await self.call_registry(registry.count_devices)
+            counts = await self.count_devices()
             recorded = await key_holders.post_message(COUNTS_PATH, counts, IssuerCounts)
             if missing_count := await self.call_registry(registry.record_loss, recorded):
                 logger.error("the disk has lost %d devices, which still count as enrolled", missing_count)

@@ -20,6 +20,7 @@ from fedlap.security.machines import REPLACEMENT_PREFIX
 
 # A reply can have megabytes, and a commit can wait for other revocations.
 _TIMEOUT_SECONDS = 30.0
+_SUBJECT_PREFIX = "subject:"
 
 
 class _Devices(NamedTuple):
@@ -35,6 +36,8 @@ class _Devices(NamedTuple):
 def _parse_entries(entries: Iterable[str]) -> _Devices:
     named, others, generation_ids = list[int](), list[int](), set[str]()
     for entry in entries:
+        if entry.startswith(_SUBJECT_PREFIX):
+            continue
         if not entry.startswith(DEVICE_PREFIX):
             generation_ids.add(entry.removeprefix(REPLACEMENT_PREFIX))
             continue
@@ -56,7 +59,9 @@ class RevocationMerger:
         registry: DeviceRegistry,
         call_registry: Callable[..., Awaitable[Any]],
         accepted_loss_count: int,
+        record_clock: Callable[[LeaderClient, float], None],
     ) -> None:
+        self._record_clock = record_clock
         self._registry, self._call_registry = registry, call_registry
         self._accepted_loss_count = accepted_loss_count
         self._chunks: dict[LeaderClient, dict[str, _Devices]] = {client: {} for client in clients}
@@ -89,7 +94,11 @@ class RevocationMerger:
                 reply = await client.post_message(
                     api.DEVICE_ENTRIES_PATH, request, api.DeviceEntries, _TIMEOUT_SECONDS
                 )
+                if reply.unix_seconds is not None:
+                    self._record_clock(client, reply.unix_seconds)
                 for chunk_id, entries in reply.entries.items():
+                    subjects = (parse_client_hash(x) for x in entries if x.startswith(_SUBJECT_PREFIX))
+                    await self._call_registry(self._registry.exclude_from_count, subjects)
                     devices = await asyncio.to_thread(_parse_entries, entries)
                     hashes = [*devices.named.tolist(), *devices.others.tolist()]
                     await self._call_registry(self._registry.revoke_hashes, hashes)

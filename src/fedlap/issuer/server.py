@@ -127,7 +127,12 @@ class Issuer:
             raise UnavailableError(_PUBLIC_PROBLEM)
         self._challenges.validate_challenge(message.challenge)
         statement = api.create_statement(self._settings.url, message.scopes, message.challenge)
-        device = self._attestations.verify_request(message, statement)
+        try:
+            device = self._attestations.verify_request(message, statement)
+        except UnauthenticatedError as error:
+            if self.reporter.find_clock_problem():  # A client exits after a 401, and retries after a 503.
+                raise UnavailableError(_PUBLIC_PROBLEM) from error
+            raise
         self._challenges.record_use(message.challenge)
         await self.reporter.call_registry(
             self._registry.admit_device,
@@ -172,7 +177,7 @@ class Issuer:
         return create_response(await self._get_status())
 
     async def _get_status(self, unknown_count: int = 0) -> api.IssuerStatus:
-        counts, settings = await self.reporter.call_registry(self._registry.count_devices), self._settings
+        counts, settings = await self.reporter.count_devices(), self._settings
         return api.IssuerStatus(
             counts.device_count,
             counts.active_count,
@@ -188,6 +193,7 @@ class Issuer:
     def _list_problems(self) -> tuple[str, ...]:
         problems = (
             self.reporter.find_renewal_problem() or self.reporter.find_enrolment_problem(),
+            self.reporter.find_clock_problem(),
             self._registry.find_exceeded_cap(),
             self._registry.find_shared_ids(),
             None if self._settings.trusted else "the issuer trusts nobody: run `fedlap issuer trust`",

@@ -96,4 +96,7 @@ class DeviceEntries(Message, frozen=True):
     chunk_ids: tuple[str, ...]
     """The whole list."""
     entries: dict[str, tuple[str, ...]]
-    """For some of the chunks that the issuer lacks: their device: and before:issuer entries."""
+    """For some of the chunks that the issuer lacks: their device: and before:issuer entries, and from a key
+    holder also the subject: entries."""
+    unix_seconds: float | None = None
+    """The node's clock."""

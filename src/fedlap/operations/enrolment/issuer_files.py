@@ -17,7 +17,7 @@ from fedlap.operations.cluster.node_certificates import (
 from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holder_access import create_enrolment
 from fedlap.operations.enrolment.enrolment_registry import iterate_client_expiries
-from fedlap.protocol.errors import InvalidInputError
+from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.issuer_messages import IssuerStatus, Scope
 from fedlap.protocol.privacy import Enrolment
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
@@ -64,7 +64,15 @@ async def call_issuer(
     key = load_toml_file(directory / CREDENTIALS_FILE_NAME, IssuerCredentials).administration_key
     token = TokenIssuer(key).issue_token("operator", "operator", 86_400)
     async with HttpClient(create_client_context(build_issuer_bundle(directory, authority)), token) as http:
-        return await http.request_json(method, url, message, IssuerStatus, timeout_seconds=timeout_seconds)
+        try:
+            return await http.request_json(
+                method, url, message, IssuerStatus, timeout_seconds=timeout_seconds
+            )
+        except UnauthenticatedError as error:
+            raise UnauthenticatedError(
+                f"the issuer refuses a token that this command has just signed ({error}). Compare its clock "
+                f"with this host's. If they agree, deploy {directory}"
+            ) from error
 
 
 def _read_host(directory: Path, settings: IssuerSettings | None = None) -> str:

@@ -173,14 +173,15 @@ class RevocationReceiver:
     async def _send_device_entries(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.DeviceEntryRequest, api.MAX_MESSAGE_SIZE_BYTES)
         held_ids = set(message.chunk_ids)
-        chunks, prefixes = self.store.chunks, (DEVICE_PREFIX, RETIREMENT_PREFIX)
+        chunks, is_key_holder = self.store.chunks, self.node.config.role == "key_holder"
+        prefixes = (DEVICE_PREFIX, RETIREMENT_PREFIX, *(["subject:"] if is_key_holder else []))
         if not chunks.keys() >= set(self._listed_ids):
             raise UnavailableError("the list of revocations is changing", _RETRY_AFTER_SECONDS)
         entries = {
             key: tuple(entry for entry in chunks[key].entries if entry.startswith(prefixes))
             for key in [key for key in self._listed_ids if key not in held_ids][:_MAX_CHUNKS_PER_REPLY]
         }
-        return create_response(api.DeviceEntries(self._listed_ids, entries))
+        return create_response(api.DeviceEntries(self._listed_ids, entries, time.time()))
 
     async def _send_viewer_status(self, request: web.Request) -> web.Response:
         query = await read_message(request, api.ViewerQuery)
