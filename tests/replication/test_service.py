@@ -428,6 +428,8 @@ async def test_first_scrub_hashes_only_the_blobs_that_changed_since_their_write(
 
 
 async def test_follower_with_a_full_disk_deletes_expired_blobs_before_it_downloads(tmp_path, monkeypatch):
+    # On a loaded machine a peer seems distant, and would get the blob with the record instead of a download.
+    monkeypatch.setattr(HttpNetwork, "get_round_trip_seconds", lambda network, peer_id: 0.001)
     async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
         full = next(service for service in services if service is not leader)
