@@ -74,6 +74,17 @@ Of the 6.1, a factor of 3.8 is the client's speed, and 1.6 the tokens. The relea
 The release's 3,060 invited phones are those of today's fleet model for the same job. Its own model invited 6,000 and took 7.2 to 7.6 hours at 20 tokens a second, with a ratio of 2.7. I did not find the cause, so I took the lower figure.
 An earlier estimate for the 3B model assumed ratios of 1.9 and 1.1, and gave 9 and 2.2 times. The measured ratios are less favourable.
 
+## After the fix of the rehearsal
+
+The two bold rows ran again after [F7](bugs/r6-F7-rehearsal.md), with seed 1, eight trained clients and `evaluation_count=1`. The manual has these figures.
+
+| Fleet | Rounds | Final loss (before) | Drift | Hours; phone-hours | Derived: times fewer hours; phone-hours |
+|---|---|---|---|---|---|
+| 6,500 of a million, epsilon 2 | 55 | 2.144 (2.150) | 0.42 | 0.79; 9,330 | 8.3; 2.1 |
+| 2,000 of 20,000, epsilon 8 | 75 | 2.158 (2.156) | 0.41 | 1.12; 3,500 | 6.0; 5.9, for 76 rounds |
+
+The second misses the target by 0.002 nats, or about half a round, so the derivation takes one more. The release's own benchmark had the same bug after 4 of its 300 rounds, and its loss of 2.156 was not measured again.
+
 ## The activation cache, estimated
 
 With a monotone order, a phone that repeats its tokens can skip the forward pass below the trained block. On the 3B layout that is 26% of a mean step, and 22% over a stay of 7 rounds.

@@ -23,4 +23,6 @@ The loss per squared error ranges from 0 to 0.6, so no constant makes the weight
 **Tests.** `tests/training/test_export_estimate.py` compares the stated and the refused shares with `fedlap eval`. `test_kept_share_of_an_export_holds_for_the_lower_bound_of_the_gain` tested the deleted cost, and is gone.
 `test_continuation_is_not_charged_the_rounding_error_of_the_previous_export` compares the two measured terms instead of the estimate.
 
+**Original scripts.** `export_still_overstates_kept_gain`, `continuation_export_refused_wrongly` and `user/continuation_export_overstates_kept_gain` pass. A copy of the first with `--data` is refused at a measured 88.1%.
+
 **Cost.** `kept_share` is null without `--data`, and more exports without noise need it or a larger type. A measurement needs PyTorch, a temporary F32 file, and three evaluations, or five for a continuation.

@@ -17,6 +17,8 @@ That bound is at least ±2.5 nats for three clients at the default clip, so I re
 **Tests.** `test_quality_simulations.py` has two more tests, with cohorts from 3 to 2,000, chats of two kinds and 1,000 trials each. 30 of their first 100 cases failed with Student's interval.
 `test_job_without_noise_evaluates_several_chats_per_client` was expected to fail for `round_seconds`, and now checks the sample's size for five settings.
 
+**Original scripts.** That one and `budgets/noiseless_evaluation_interval_is_zero` pass.
+
 **Cost.** An interval without noise is at least ±56% of the gain with 3 clients, ±19% with 16, and ±4 to 5% with 100. A cohort of up to 5 spends about 12 steps of 100 on evaluations instead of 3, if it has that many held-out chats.
 
 ## Two limits of 0.5.0's tests
