@@ -1168,6 +1168,10 @@ components:
           - {type: string}
           - {type: 'null'}
           default: null
+        losses:
+          type: array
+          items: {type: string}
+          default: []
       required: [job_id, spec, phase, reason_code, reason, submitted_unix_seconds, descriptor_digest, latest_version]
     JobProgress:
       type: object

@@ -24,8 +24,6 @@ from tests.operations.test_backup import list_referenced_blobs
 from tests.support.cluster import provision_cluster, run_cluster, wait_until
 from tests.support.disk_faults import flip_bit
 
-pytestmark = pytest.mark.xfail(strict=True, reason="one lost index blob blocks every backup and leader")
-
 ROUND_COUNT = 140
 LOST_STATISTICS = "lacks the statistics of rounds 1 to 64"
 
@@ -129,7 +127,7 @@ def test_lost_segment_of_a_service_log_costs_no_job(tmp_path, node, log_name, me
     with pytest.raises(IntegrityError, match=f"{message} lacks all but its last 76 entries"):
         create_backup(node, tmp_path / "backup")
     saved = read_intact_state(tmp_path / "backup")
-    assert saved.jobs == state.jobs and saved.has_unrecorded_jobs
+    assert saved.jobs == state.jobs and saved.earlier_history == "restored"
     assert tuple(getattr(saved, log_name)) == getattr(state, log_name)[64:]
 
 

@@ -126,6 +126,7 @@ def format_status(status: JobStatus) -> str:
     if status.phase != "finished":  # A finished job's reason has them.
         lines += [f"Evaluation: {clause}" for clause in status.quality.list_clauses()]
     lines += map(escape_text, status.describe_targeting())
+    lines += [f"Damaged: {loss}" for loss in status.losses]
     if status.origin:
         lines.append(f"Continues: {status.origin}")
     if status.submitter:

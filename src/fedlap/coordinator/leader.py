@@ -176,6 +176,7 @@ class Leader:
             expired_job_ids=job.expired_job_ids,
             awaited_job_ids=job.awaited_job_ids,
             origin=job.origin,
+            losses=job.losses,
         )
 
     async def fetch_funnel(self, job_id: str, by: str) -> Funnel:

@@ -114,6 +114,7 @@ class Coordinator:
                 self._terms.run(self._lead),
                 _compile_in_background(),
                 self._blobs.follow_records(),
+                self._blobs.rewrite_lost_indexes(),
                 self._revocations.run_replica(lambda: self._replication.is_loaded, self._load_revocations),
                 copy_key_holder_revocations(self._node),
                 keep_reserve(self._node.config.data_directory),
@@ -131,9 +132,11 @@ class Coordinator:
 
     async def _lead(self, leadership: Leadership) -> None:
         synchronise_clock()
-        state = await self._blobs.codec.decode_state(leadership.payload)
-        state = await complete_job_records(state, self._blobs)
+        salvage = await self._blobs.load_state(leadership.payload)
+        state = await complete_job_records(salvage.state, self._blobs)
         store = StateStore(leadership, self._blobs, state, self._node.verifier.is_revoked)
+        if salvage.errors:
+            await store.rewrite_state()
         job_count = self._node.config.retained_job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.
         if list_expired_ids(store.state, job_count) and await self._space.is_any_disk_full(store.state):

@@ -42,6 +42,8 @@ class Segment(Generic[EntryT]):
         self.digest = digest
         self.previous = previous
         self.entries = entries
+        self.data: bytes | None = None
+        """The stored bytes, which differ from a new encoding if `entries` have gained fields."""
         self.start: int = 0 if previous is None else previous.start + len(previous.entries)
         self.is_packed: bool = previous.is_packed if previous else len(entries) > SEGMENT_LENGTH
 
@@ -102,7 +104,7 @@ class Log(Sequence[EntryT]):
         """Yield the blobs of the segments, from the latest back to the first that `is_stored`."""
         segment = self.head
         while segment is not None and not is_stored(segment.digest):
-            yield self._encode_segment(segment.previous, segment.entries)
+            yield segment.data or self._encode_segment(segment.previous, segment.entries)
             segment = segment.previous
 
     def __len__(self) -> int:
@@ -173,26 +175,30 @@ class BlobLog(Log[str]):
 class LogLoader:
     """Reads each segment once for as long as a log that contains it is in use."""
 
-    def __init__(self, read_blob: Callable[[str], Awaitable[bytes]]) -> None:
+    def __init__(self, read_blob: Callable[[str], Awaitable[bytes]], *, keeps_data: bool = False) -> None:
         self._read_blob = read_blob
+        self._keeps_data = keeps_data
         self._segments: weakref.WeakValueDictionary[str, Segment[Any]] = weakref.WeakValueDictionary()
-        self._unlinked: dict[str, IndexBlob[tuple[Any, ...]]] = {}
+        self._unlinked: dict[str, tuple[IndexBlob[tuple[Any, ...]], bytes | None]] = {}
         """Segments whose predecessors are unread. A load that failed or was cancelled resumes from them."""
 
     async def load_log(self, reference: LogReference[EntryT], entry_type: type[EntryT]) -> Log[EntryT]:
         return Log(reference.tail, await self.load_segments(reference.head, entry_type))
 
     async def load_segments(self, head_digest: str | None, entry_type: Any) -> Segment[Any] | None:
-        unlinked: list[tuple[str, tuple[Any, ...]]] = []
+        unlinked: list[tuple[str, tuple[Any, ...], bytes | None]] = []
         digest, segment = head_digest, None
         while digest is not None and (segment := self._segments.get(digest)) is None:
-            if (index := self._unlinked.get(digest)) is None:
+            if digest not in self._unlinked:
                 data = await self._read_blob(digest)
-                index = self._unlinked[digest] = decode_message(data, IndexBlob[tuple[entry_type, ...]])
-            unlinked.append((digest, index.blobs or index.content))
+                index = decode_message(data, IndexBlob[tuple[entry_type, ...]])
+                self._unlinked[digest] = index, data if self._keeps_data and entry_type is not str else None
+            index, kept_data = self._unlinked[digest]
+            unlinked.append((digest, index.blobs or index.content, kept_data))
             digest = index.indexes[0] if index.indexes else None
-        for digest, entries in reversed(unlinked):
+        for digest, entries, kept_data in reversed(unlinked):
             segment = self._segments[digest] = Segment(digest, segment, entries)
+            segment.data = kept_data
             self._unlinked.pop(digest, None)
         return segment
 

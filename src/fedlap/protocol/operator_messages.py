@@ -258,6 +258,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The job stays queued until these have ended."""
     origin: str | None = None
     """The JOB@VERSION that the job continues."""
+    losses: tuple[str, ...] = ()
+    """What damaged files have cost the job. An export that needs such a file fails."""
 
     def describe_targeting(self) -> list[str]:
         """Return a line each for the eligibility and the priority, unless they have their defaults."""

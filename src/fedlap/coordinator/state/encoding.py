@@ -34,6 +34,10 @@ class _Payload(msgspec.Struct, kw_only=True):
     """In format 2, whose `state` has at most one job."""
 
 
+class _JobsPayload(msgspec.Struct):
+    other_jobs: Digest | None = None
+
+
 class _RevocationState(msgspec.Struct):
     revocations: LogReference[str] = LogReference()
     awaited_aggregator_ids: tuple[str, ...] | None = None
@@ -56,6 +60,10 @@ def is_format_1(payload: bytes) -> bool:
     return decode_message(payload, _Header).format_version == 1
 
 
+def decode_other_jobs_digest(payload: bytes) -> str | None:
+    return decode_message(payload, _JobsPayload).other_jobs
+
+
 def decode_awaited_aggregator_ids(payload: bytes | None) -> tuple[str, ...] | None:
     return decode_message(payload, _RevocationPayload).state.awaited_aggregator_ids if payload else None
 
@@ -65,8 +73,9 @@ class StateCodec:
 
     def __init__(self, read_blob: Callable[[str], Awaitable[bytes]]) -> None:
         self._read_blob = read_blob
-        self._logs = LogLoader(read_blob)
+        self._logs = LogLoader(read_blob, keeps_data=True)
         self._other_jobs: tuple[str | None, tuple[JobRecord, ...]] = (None, ())
+        self._other_jobs_data = b""
         self._decoded_state = ServiceState()
         """Keeps the segments of the latest state in the loader."""
 
@@ -81,7 +90,7 @@ class StateCodec:
             index = IndexBlob(indexes=tuple(nested.indexes), blobs=tuple(nested.blobs), content=content)
             encoded.new_indexes.append(encode_message(index))
             digest = compute_digest(encoded.new_indexes[-1])
-            self._other_jobs = digest, other_jobs
+            self._other_jobs, self._other_jobs_data = (digest, other_jobs), encoded.new_indexes[-1]
         encoded.indexes.append(digest)
         payload = _Payload(
             state=replace(state, jobs=started_jobs),
@@ -90,6 +99,12 @@ class StateCodec:
         )
         encoded.payload = _encode_value(payload, started_jobs, encoded, is_stored)
         return encoded
+
+    def encode_decoded_indexes(self) -> list[bytes]:
+        """Return the index blobs of the latest decoded state as they were stored. A thread may call this."""
+        encoded = EncodedState(new_indexes=[self._other_jobs_data])
+        _encode_value(self._decoded_state, (), encoded, lambda digest: False)
+        return encoded.new_indexes
 
     async def decode_state(self, payload: bytes | None) -> ServiceState:
         if not payload:
@@ -105,7 +120,7 @@ class StateCodec:
         if digest != stored.other_jobs:
             data = await self._read_blob(stored.other_jobs)
             jobs = (await self._decode_value(data, IndexBlob[tuple[JobRecord, ...]])).content
-            self._other_jobs = stored.other_jobs, jobs
+            self._other_jobs, self._other_jobs_data = (stored.other_jobs, jobs), data
         all_jobs, only_index = list(jobs), stored.current_job_index
         indexes = stored.job_indexes if only_index is msgspec.UNSET else (only_index,)
         for index, job in zip(indexes, stored.state.jobs, strict=False):

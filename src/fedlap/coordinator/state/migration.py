@@ -2,27 +2,47 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from fedlap.coordinator.state.encoding import StateCodec, is_format_1
+from fedlap.coordinator.state.salvage import Salvage, salvage_state
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol.errors import IntegrityError
 from fedlap.replication import state_files
 from fedlap.replication.messages import Record
 from fedlap.storage.blobs import BlobStore
 
+ResultT = TypeVar("ResultT")
+
 logger = logging.getLogger(__name__)
 
 
 def read_state(record: Record, store: BlobStore) -> ServiceState:
     """Decode a record of any format. It blocks."""
+    return _run_coroutine(_create_codec(store).decode_state(record.payload))
+
+
+def read_salvage(record: Record, *stores: BlobStore) -> Salvage:
+    """Like `read_state`, but continue without the index blobs that are intact in none of `stores`."""
+
+    async def read_blob(digest: str) -> bytes:
+        return next((store for store in stores if store.verify_blob(digest)), stores[0]).read_blob(digest)
+
+    async def assume_blob(digest: str) -> bool:
+        return True
+
+    return _run_coroutine(salvage_state(record.payload, read_blob, assume_blob))
+
+
+def _run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     # The caller's thread may already run an event loop.
     with ThreadPoolExecutor(1) as executor:
-        return executor.submit(asyncio.run, _create_codec(store).decode_state(record.payload)).result()
+        return executor.submit(asyncio.run, coroutine).result()
 
 
 def create_record(

@@ -93,6 +93,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """A restore or an upgrade cancelled the job. Neither a continuation nor `job cancel` has released it."""
     is_restored: bool = False
     """A backup cancelled the job, so the cluster's own data may hold later versions."""
+    losses: tuple[str, ...] = ()
+    """What damaged files have cost the job, as predicates such as "lacks a patch of version 2"."""
     privacy: str = PLAIN_PRIVACY
     """The descriptor's privacy settings in words."""
     quality: JobQuality = JobQuality()

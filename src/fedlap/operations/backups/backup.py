@@ -11,14 +11,15 @@ import math
 import os
 import socket
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
 
-from fedlap.coordinator.state.migration import create_record, read_state
+from fedlap.coordinator.state.migration import create_record, read_salvage, read_state
+from fedlap.coordinator.state.salvage import Salvage
 from fedlap.coordinator.state.service_state import ServiceState, interrupt_job
 from fedlap.model.tensor_file import read_file_chunks
 from fedlap.operations.backups.backup_files import (
@@ -111,24 +112,30 @@ def create_backup(
         while True:
             record = source.read_record()
             try:
-                saved = _check_succession(record, config.data_directory, backup_directory)
-                free_space(backup_directory, saved, record, open_blobs(config.data_directory))
+                current = _read_source(record, config.data_directory, backup_directory)
+                if not missing_blob_errors.issuperset(new_errors := _list_missing(current.errors.values())):
+                    missing_blob_errors.update(new_errors)
+                    continue
+                saved = _check_succession(record, current.state, config.data_directory, backup_directory)
+                free_space(backup_directory, saved, record, current, open_blobs(config.data_directory))
                 copy = _copy_ended_state(
                     record,
+                    current,
                     config.data_directory,
                     backup_directory,
                     math.inf if verifies_all else _SCRUB_SECONDS,
                 )
-                errors = [error for error in copy.errors if isinstance(error, NotFoundError)]
+                new_errors = _list_missing(copy.errors)
             except NotFoundError as error:
                 if str(error) in missing_blob_errors:
                     raise
-                errors = [error]
+                new_errors = [str(error)]
             # A later record may have expired the job that references a missing blob.
-            if missing_blob_errors.issuperset(map(str, errors)):
+            if missing_blob_errors.issuperset(new_errors):
                 break
-            missing_blob_errors.update(map(str, errors))
-        if copy.errors and not (saved and _includes_jobs(replace(copy.state, ended_job_ids=Log()), saved)):
+            missing_blob_errors.update(new_errors)
+        keeps_jobs = saved and _includes_jobs(replace(copy.state, ended_job_ids=Log()), saved)
+        if not keeps_jobs or (current.service_losses and saved != ServiceState()):
             copy.raise_errors(
                 f"{backup_directory} is left unchanged. Back up another coordinator, or into a new directory"
             )
@@ -160,7 +167,10 @@ def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState
         with lock_data_directory(config):
             if state_files.read_record(config.data_directory) != EMPTY_RECORD:
                 raise ConflictError(f"{config.data_directory} holds a record; move that directory away first")
-            copy = _copy_ended_state(backup, backup_directory, config.data_directory, math.inf, config)
+            saved = _read_source(backup, backup_directory)
+            if saved.errors and not saved.state.jobs:
+                raise next(iter(saved.errors.values()))
+            copy = _copy_ended_state(backup, saved, backup_directory, config.data_directory, math.inf, config)
             lineage = (create_partial_lineage if copy.losses else create_restored_lineage)(backup)
             state_files.write_record(
                 config.data_directory, replace(copy.record, lineage=lineage, terms=backup.terms)
@@ -171,7 +181,25 @@ def restore_backup(backup_directory: Path, node_directory: Path) -> ServiceState
 
 
 def format_jobs(state: ServiceState) -> str:
-    return "\n".join(f"{job.job_id}@{job.latest_version}" for job in state.jobs) or "(no jobs)"
+    lines = (
+        f"{job.job_id}@{job.latest_version}" + f" ({'; '.join(job.losses)})" * bool(job.losses)
+        for job in state.jobs
+    )
+    return "\n".join(lines) or "(no jobs)"
+
+
+def _list_missing(errors: Iterable[FedlapError]) -> list[str]:
+    return [str(error) for error in errors if isinstance(error, NotFoundError)]
+
+
+def _read_source(record: Record, *directories: Path) -> Salvage:
+    """Read each index blob from the first of `directories` in which it is intact."""
+    try:
+        return read_salvage(record, *map(open_blobs, directories))
+    except InvalidInputError as error:
+        raise InvalidInputError(
+            f"{directories[0]} holds no coordinator's state that this release can read: {error}"
+        ) from error
 
 
 def _load_coordinator_config(node_directory: Path) -> NodeConfig:
@@ -207,7 +235,9 @@ def _wait_for_backup(directory: Path) -> Iterator[None]:
         yield
 
 
-def _check_succession(record: Record, source_directory: Path, backup_directory: Path) -> ServiceState | None:
+def _check_succession(
+    record: Record, state: ServiceState, source_directory: Path, backup_directory: Path
+) -> ServiceState | None:
     """Return the backup's state, or None if corrupt. Raise ConflictError unless `record` includes it."""
     backup, saved = read_saved_record(backup_directory), None
     if not backup.payload:
@@ -217,7 +247,6 @@ def _check_succession(record: Record, source_directory: Path, backup_directory: 
         raise ConflictError(f"{backup_directory} holds a later record than {source_directory}")
     if is_included:
         # A lineage shows neither a disk that was rolled back, nor which cluster of an earlier release it is.
-        state = read_state(record, open_blobs(source_directory))
         try:
             saved = read_state(backup, open_blobs(backup_directory))
             is_included = _includes_jobs(state, saved)
@@ -249,25 +278,22 @@ def _includes_jobs(state: ServiceState, saved: ServiceState) -> bool:
 
 def _copy_ended_state(
     record: Record,
+    salvage: Salvage,
     source_directory: Path,
     target_directory: Path,
     scrub_seconds: float,
     restored_node: NodeConfig | None = None,
 ) -> _Copy:
-    """Cancel the jobs of `record` and copy their blobs. The result references no damaged one."""
+    """Cancel the jobs of `record`, whose state is `salvage`, and copy their undamaged blobs."""
     source = open_blobs(source_directory)
     target = OwnedBlobStore(target_directory / state_files.BLOB_DIRECTORY_NAME)
-    try:
-        # The CDN's key would open later versions to the backup's readers. A restore would undo its rotation.
-        state = replace(read_state(record, source), cdn=None)
-    except InvalidInputError as error:
-        raise InvalidInputError(
-            f"{source_directory} holds no coordinator's state that this release can read: {error}"
-        ) from error
+    # The CDN's key would open later versions to the backup's readers. A restore would undo its rotation.
+    state = replace(salvage.state, cdn=None)
     for job in state.jobs:
         if not job.has_ended:
             state = state.replace_job(replace(interrupt_job(job), is_restored=True))
-    losses = list(state.backup_losses)
+    losses = [*state.backup_losses, *salvage.losses]
+    state = replace(state, backup_losses=tuple(losses))
     if restored_node is not None:
         state = replace(
             state,
@@ -278,7 +304,8 @@ def _copy_ended_state(
             audit_log=state.audit_log.append(_create_restore_entry(state, restored_node.node_id)),
             unlogged_entry_count=state.unlogged_entry_count + 1,
         )
-    record = create_record(record.position, state, target, source.has_blob)
+    is_stored = (lambda digest: False) if salvage.errors else source.has_blob
+    record = create_record(record.position, state, target, is_stored)
 
     errors: dict[str, FedlapError] = {}
 
@@ -301,7 +328,8 @@ def _copy_ended_state(
         losses += new_losses
         state = replace(state, backup_losses=() if restored_node else tuple(losses))
         record = create_record(record.position, state, target, target.verify_blob)
-    return _Copy(state, record, list(errors.values()), losses)
+    index_errors = salvage.errors.values() if salvage.losses else ()
+    return _Copy(state, record, [*index_errors, *errors.values()], losses)
 
 
 def _scrub_blobs(

@@ -11,7 +11,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedlap.coordinator.state.migration import create_record, read_state
+from fedlap.coordinator.state.migration import create_record
+from fedlap.coordinator.state.salvage import Salvage
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
@@ -99,24 +100,29 @@ def replace_record(backup_directory: Path, record: Record) -> None:
         )
 
 
-def free_space(backup_directory: Path, saved: ServiceState | None, record: Record, source: BlobStore) -> None:
+def free_space(
+    backup_directory: Path, saved: ServiceState | None, record: Record, current: Salvage, source: BlobStore
+) -> None:
     """Delete what neither the backup's state `saved` nor `record` needs, before the copy of `record`.
 
     The jobs that the cluster has expired are deleted too, if the copy fits only without them.
     """
-    if saved is None:
+    if saved is None or current.errors:
         return
     store = OwnedBlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
     previous = read_saved_record(backup_directory)
     saved_blobs = set(iterate_blobs(previous, (reader := open_blobs(backup_directory)).read_blob))
-    needed_blobs = set(iterate_blobs(record, source.read_blob))
+    needed_blobs = set(
+        iterate_blobs(
+            record, lambda digest: (source if source.verify_blob(digest) else reader).read_blob(digest)
+        )
+    )
     for digest in store.write_times.keys() - saved_blobs - needed_blobs:
         store.delete_owned_blob(digest)
     missing_bytes = _sum_sizes(source, needed_blobs - store.list_digests())
     lacking_bytes = missing_bytes - shutil.disk_usage(backup_directory).free
     if 0 < lacking_bytes <= _sum_sizes(store, saved_blobs - needed_blobs):
-        current = read_state(record, source)
-        retained = replace(saved, jobs=tuple(job for job in saved.jobs if current.find_job(job.job_id)))
+        retained = replace(saved, jobs=tuple(job for job in saved.jobs if current.state.find_job(job.job_id)))
         pruned = create_record(previous.position, retained, store, reader.verify_blob)
         replace_record(backup_directory, replace(pruned, lineage=previous.lineage, terms=previous.terms))
 

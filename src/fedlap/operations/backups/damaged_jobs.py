@@ -24,16 +24,18 @@ def remove_damaged_blobs(
         if job.descriptor_digest in damaged_blobs or job.manifest_digests[0] in damaged_blobs:
             losses.append(f"{job.job_id} is left out")
             continue
+        job_losses = []
         if versions := [
             index for index, digest in enumerate(job.manifest_digests) if digest in damaged_blobs
         ]:
             job = _truncate_job(job, versions[0] - 1)
-            losses.append(f"{job.job_id} ends at version {job.latest_version}")
+            job_losses.append(f"ends at version {job.latest_version}")
         if lost_blobs := {digest for digest in job.permanent_blobs if digest in damaged_blobs}:
-            losses.append(f"{job.job_id} lacks {_describe_blobs(job, lost_blobs, store)}")
+            job_losses.append(f"lacks {_describe_blobs(job, lost_blobs, store)}")
             intact_blobs = (digest for digest in job.permanent_blobs if digest not in lost_blobs)
             job = replace(job, permanent_blobs=BlobLog(intact_blobs))
-        jobs.append(job)
+        losses += (f"{job.job_id} {loss}" for loss in job_losses)
+        jobs.append(replace(job, losses=tuple(dict.fromkeys([*job.losses, *job_losses]))))
     return replace(state, jobs=tuple(jobs)), losses
 
 
@@ -41,7 +43,7 @@ def _truncate_job(job: JobRecord, version: int) -> JobRecord:
     return replace(
         job,
         manifest_digests=BlobLog(job.manifest_digests[: version + 1]),
-        history=Log(job.history[:version]),
+        history=Log(summary for summary in job.history if summary.round <= version),
         quality=JobQuality(),
         phase="cancelled",
         is_restored=True,
