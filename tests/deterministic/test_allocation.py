@@ -10,6 +10,8 @@ import pytest
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.eligibility import AttributeRange
+from fedlap.protocol.errors import NotFoundError
+from fedlap.runtime.key_holders import KeyHolderClient
 from tests.deterministic.clients import VirtualTimeLearner
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 from tests.deterministic.test_concurrent_jobs import OTHER_ID, ignore_planted_errors
@@ -121,6 +123,25 @@ def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults):
 
     client_faults |= {(0, JOB_ID): cause, (1, JOB_ID): cause}
     run_checked_simulation(run_schedule, is_masked=True)
+
+
+def test_a_job_whose_range_checks_are_refused_gives_up_its_clients(monkeypatch):
+    async def refuse_checks(*arguments):
+        refusals.append(arguments)
+        raise NotFoundError("planted")
+
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, priority=100, min_updates=3)
+        await cluster.start_clients()
+        await cluster.wait_for_version(1)
+        await cluster.start_concurrent_job(OTHER_ID, min_updates=3, secure_aggregation=False, update_rms=None)
+        monkeypatch.setattr(KeyHolderClient, "check_updates", refuse_checks)
+        await cluster.wait_for_version(3, 120, OTHER_ID)
+
+    refusals = []
+    run_checked_simulation(run_schedule, is_masked=True)
+    assert refusals
 
 
 def test_a_blocked_job_takes_its_clients_back_after_the_outage():

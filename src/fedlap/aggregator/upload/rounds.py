@@ -66,7 +66,7 @@ class OpenRound:
         self.unchecked: dict[SpooledUpload, float] = {}
         """Complete masked uploads that await the key holders' verdict, with the time of their completion."""
         self.is_job_refused = False
-        """The key holders answer that they do not serve the job, so no link delays `unchecked`."""
+        """The key holders do not serve the job, so `unchecked` is neither delayed nor active."""
         self.contributions: dict[str, Contribution] = {}
         """Complete and valid updates by client_id, in arrival order. A removal ends the incarnation."""
         self.completion_times: dict[str, float] = {}
@@ -112,17 +112,16 @@ class OpenRound:
     def get_progress(self, cursor: int, waiting_count: int) -> RoundProgress:
         now = time.monotonic()
         arriving_count = len(self.transfers.keys() - self.contributions.keys())
+        unchecked = {} if self.is_job_refused else self.unchecked
         return RoundProgress(
             round=self.number,
             new_client_ids=tuple(self.contributions)[cursor:],
-            active_upload_count=waiting_count + arriving_count + len(self.unchecked),
+            active_upload_count=waiting_count + arriving_count + len(unchecked),
             refusal_counts=dict(self.refusal_counts),
             sum_size_bytes=self.sum_count * self._scheme.sum_dtype.itemsize,
             selection_size=self.selection_size,
             merged_ids=frozenset(self.merged_ids | self._merging_ids),
-            check_delay_seconds=0.0
-            if self.is_job_refused
-            else now - next(iter(self.unchecked.values()), now),
+            check_delay_seconds=now - next(iter(unchecked.values()), now),
         )
 
     def start_upload(
