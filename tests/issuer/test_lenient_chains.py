@@ -43,7 +43,6 @@ CHAINS = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="OpenSSL refuses chains that release 0.5.0 accepted")
 @pytest.mark.parametrize("name", CHAINS)
 def test_chain_with_valid_signatures_is_accepted(name):
     VERIFIER.verify_chain(CHAINS[name], NOW)

@@ -337,4 +337,7 @@ def replace_node(
 @app.command("renew")
 def renew_credentials(directory: DirectoryOption = _DEFAULT_DIRECTORY) -> None:
     """Issue new certificates and tokens to all key holders, from the same keys."""
+    from fedlap.operations.cluster.changes import describe_grant_step
+
     cluster.renew_credentials(directory)
+    typer.echo(f"A grant's tokens expire too, so {describe_grant_step(directory)}.")

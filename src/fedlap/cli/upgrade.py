@@ -10,6 +10,11 @@ from fedlap.cli.options import JsonOption, print_result
 if TYPE_CHECKING:
     from fedlap.operations.cluster.upgrade import UpgradeReport
 
+_CURRENT_VERDICT = (
+    "is ready for this release, whose nodes convert their data when they start. Releases cannot be mixed, "
+    "and there is no downgrade: if the nodes ran an earlier one, follow the upgrade steps in CHANGELOG.md"
+)
+
 
 def upgrade_directory(
     directory: Annotated[
@@ -22,7 +27,7 @@ def upgrade_directory(
     from fedlap.operations.cluster import upgrade
 
     def format_report(report: "UpgradeReport") -> str:
-        verdict = f"{directory} {'is up to date' if report.is_current else 'needs an upgrade'}."
+        verdict = f"{directory} {_CURRENT_VERDICT if report.is_current else 'needs an upgrade'}."
         steps = (f"{number}. {step}" for number, step in enumerate(report.next_steps, start=1))
         return "\n".join([*report.changes, *report.notices, verdict, *steps])
 

@@ -1,13 +1,19 @@
-"""Verifies device certificates by RFC 5280. The verifier of `cryptography` accepts only the Web PKI's."""
+"""Verifies device certificates, which cannot be reissued to suit a verifier.
 
+OpenSSL accepts algorithms and constraints outside the Web PKI's profile. `cryptography` accepts wrong key
+identifiers and malformed extensions that decide nothing here. A chain that either one verifies is valid.
+"""
+
+import contextlib
 import datetime
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from cryptography import x509
 from cryptography.hazmat.bindings.openssl.binding import Binding
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509 import verification
 from OpenSSL import crypto
 
 from fedlap.security.signing_keys import MIN_RSA_KEY_BITS
@@ -20,6 +26,19 @@ _RELEVANCE_BY_CODE = dict.fromkeys(UNTRUSTED_CODES, _UNKNOWN_ROOT) | {7: _SAME_S
 _MIN_CURVE_BITS = 256
 
 
+def _require_certificate_signing(_policy: object, _certificate: object, usage: x509.KeyUsage | None) -> None:
+    if usage is not None and not usage.key_cert_sign:
+        raise ValueError("an authority's keyUsage lacks keyCertSign")
+
+
+_LEAF_POLICY = verification.ExtensionPolicy.permit_all()
+_AUTHORITY_POLICY = (
+    _LEAF_POLICY.require_present(x509.BasicConstraints, verification.Criticality.AGNOSTIC, None)
+    .may_be_present(x509.KeyUsage, verification.Criticality.AGNOSTIC, _require_certificate_signing)
+    .require_not_present(x509.NameConstraints)  # Only OpenSSL enforces them on a subject.
+)
+
+
 class ChainError(ValueError):
     def __init__(self, reason: str, relevance: int = _OWN_ROOT) -> None:
         super().__init__(reason)
@@ -28,7 +47,8 @@ class ChainError(ValueError):
 
 
 class ChainVerifier:
-    def __init__(self, roots: Iterable[x509.Certificate]) -> None:
+    def __init__(self, roots: Sequence[x509.Certificate]) -> None:
+        self._roots = list(roots)
         # OpenSSL tries only one root per subject, so no store has two.
         self._stores = defaultdict[int, crypto.X509Store](crypto.X509Store)
         subject_counts = Counter[int]()
@@ -46,6 +66,11 @@ class ChainVerifier:
                 return self._verify_with_store(store, chain, now)
             except ChainError as error:
                 errors.append(error)
+        with contextlib.suppress(verification.VerificationError, ValueError):
+            builder = verification.PolicyBuilder().store(verification.Store(self._roots)).time(now)
+            builder = builder.extension_policies(ca_policy=_AUTHORITY_POLICY, ee_policy=_LEAF_POLICY)
+            builder.build_client_verifier().verify(chain[0], list(chain[1:]))
+            return None
         raise max(errors, key=lambda item: item.relevance)
 
     @staticmethod

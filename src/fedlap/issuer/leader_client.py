@@ -13,6 +13,7 @@ _RETRY_SECONDS = 1.0
 
 class LeaderClient:
     def __init__(self, party: Party, name: str) -> None:
+        self.name = name
         issuer = TokenIssuer(party.private_key)
         self.http = HttpClient(
             create_client_context(party.ca_certificate),

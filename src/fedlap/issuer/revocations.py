@@ -9,6 +9,7 @@ import numpy as np
 from fedlap.issuer.leader_client import LeaderClient
 from fedlap.issuer.registry import DeviceRegistry, Hashes
 from fedlap.protocol import revocation_messages as api
+from fedlap.protocol.errors import NotFoundError
 from fedlap.security.generations import (
     DEVICE_PREFIX,
     HASH_PREFIX,
@@ -91,9 +92,14 @@ class RevocationMerger:
         for client, chunks in self._chunks.items():
             while True:
                 request = api.DeviceEntryRequest(tuple(chunks))
-                reply = await client.post_message(
-                    api.DEVICE_ENTRIES_PATH, request, api.DeviceEntries, _TIMEOUT_SECONDS
-                )
+                try:
+                    reply = await client.post_message(
+                        api.DEVICE_ENTRIES_PATH, request, api.DeviceEntries, _TIMEOUT_SECONDS
+                    )
+                except NotFoundError as error:
+                    raise NotFoundError(
+                        f"a {client.name} runs an earlier release, and must be upgraded too ({error})"
+                    ) from error
                 if reply.unix_seconds is not None:
                     self._record_clock(client, reply.unix_seconds)
                 for chunk_id, entries in reply.entries.items():
