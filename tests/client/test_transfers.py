@@ -14,9 +14,11 @@ from yarl import URL
 
 from fedlap.client import events, executor
 from fedlap.client.interfaces import UpdatePayload
-from fedlap.client.state.links import ConnectionTuner
+from fedlap.client.state.links import ConnectionTuner, RateMonitor
+from fedlap.client.state.pacing import Pacer
 from fedlap.client.upload.request import UploadRequest
 from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.transport.http_client import HttpClient, create_client_context, read_reply
 from tests.client.job import TinyJob
 from tests.support.clients import Device, run_devices
@@ -264,6 +266,10 @@ async def test_parts_over_several_connections_survive_a_broken_one(job: TinyJob,
         return offset == 0 and await wait_for_held_bytes(device)
 
     monkeypatch.setattr(executor, "ConnectionTuner", create_tuner)
+    # On a loaded machine the client would omit stripes, or end an attempt whose connections all work.
+    monkeypatch.setattr(Pacer, "choose_width", lambda *_: STRIPE_COUNT)
+    monkeypatch.setattr(UploadRequest, "is_stalled", lambda *_: False)
+    monkeypatch.setattr(RateMonitor, "is_too_slow", lambda *_: False)
     await job.submit_job(rounds=2, parameter_count=600_000, upload_bits=16)
     (device, peer), requests = job.create_devices(), []
     device.http_type = RecordingClient
