@@ -1,5 +1,6 @@
 """The audit of masked jobs passes real ones, and fails for each bug planted in servers or clients."""
 
+import dataclasses
 import math
 import re
 from types import SimpleNamespace
@@ -117,8 +118,20 @@ async def test_error_of_a_mean_without_noise_is_that_of_the_rounding(tmp_path):
     assert audit.aggregation_error == pytest.approx((1 / 6 / 3) ** 0.5 / level_rms, rel=0.2)
 
 
+@pytest.mark.parametrize("has_short_round", [False, True])
 @pytest.mark.parametrize("level_factor", [1.0, 0.01])
-async def test_errors_exclude_the_noise_and_show_a_coarse_rounding(tmp_path, monkeypatch, level_factor):
+async def test_errors_exclude_the_noise_and_show_a_coarse_rounding(
+    tmp_path, monkeypatch, level_factor, has_short_round
+):
+    async def stop_first_phone(learner, result, step_seconds):
+        """phone-0 ends each round after one step, as it does before a close deadline."""
+        if learner._phone.client_id == "phone-0":
+            result = dataclasses.replace(result, step_count=1)
+        return await follow_schedule(learner, result, step_seconds)
+
+    follow_schedule = synthetic_learner.SyntheticLearner._follow_schedule
+    if has_short_round:
+        monkeypatch.setattr(synthetic_learner.SyntheticLearner, "_follow_schedule", stop_first_phone)
     set_norm = masked_encoder.MaskedEncoder.set_norm
     monkeypatch.setattr(
         masked_encoder.MaskedEncoder, "set_norm", lambda encoder, norm: set_norm(encoder, norm / level_factor)
@@ -127,6 +140,8 @@ async def test_errors_exclude_the_noise_and_show_a_coarse_rounding(tmp_path, mon
     monkeypatch.setattr(Pacer, "choose_width", lambda *_: STRIPE_COUNT)
     audit = await run_job(tmp_path)
     assert audit.findings == [] and audit.ledger.job.guarantee
+    step_counts = {update.step_count for update in audit.ledger.updates.values()}
+    assert step_counts == ({1, 4} if has_short_round else {4})
     assert audit.rescaled_aggregation_error <= audit.aggregation_error
     assert (audit.rescaled_aggregation_error < 0.06) == (level_factor == 1)
 

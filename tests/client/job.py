@@ -4,9 +4,10 @@ from pathlib import Path
 from typing import Any
 
 from fedlap.client import events
+from fedlap.client.compute.schedule import has_schedule
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.manifest import Contribution, Manifest, decode_contributors
 from fedlap.storage.blobs import BlobStore
 from tests.support.clients import Device
@@ -67,9 +68,13 @@ class TinyJob:
         for device in devices:
             await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == self.job_id)
         manifests = await self.get_manifests()
+        descriptor = decode_message(await self.read_blob(manifests[0].parent), JobDescriptor)
         for device in devices:
-            # In a private job the event has a public time, and a delayed trainer thread writes after it.
-            await wait_until(lambda item=device: item.get_trainer_checksums() == manifests[-1].blocks, 5)
+            if has_schedule(descriptor):  # The event has a fixed time, and a delayed thread writes after it.
+                await wait_until(lambda item=device: item.get_trainer_checksums() == manifests[-1].blocks, 5)
+            else:
+                assert device.completion_checksums[self.job_id] == manifests[-1].blocks
+            assert device.get_trainer_checksums() == manifests[-1].blocks
             opening_indexes = [i for i, e in enumerate(device.events) if isinstance(e, events.JobOpened)]
             version = -1
             for event in device.events[opening_indexes[-1] :]:

@@ -8,6 +8,7 @@ import itertools
 from types import SimpleNamespace
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -266,6 +267,18 @@ async def test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw():
             cost = compute_max_cost(2.0)
             planner.report_cost(range(2), job, cost, job_count * cost)
         assert_budget_is_filled(2 * compute_max_cost(2.0), compute_cost(await planner.plan_job("third")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan ignores remaining_total_cost")
+async def test_a_total_limit_includes_two_jobs_unseen_updates_of_clients_of_0_5_0():
+    async with run_planner(TOTAL_POLICY) as planner:
+        cost = compute_max_cost(2.0)
+        for job_count, job_id in enumerate(("first", "second"), start=1):
+            job = await planner.run_job(job_id, released_count=1, privacy_epsilon=2.0)
+            report = {"remaining_cost": 0.0, "remaining_total_cost": compute_max_cost(8.0) - job_count * cost}
+            check_in = CheckIn(job_id, 0, 0, budget=msgspec.convert(report, BudgetReport))
+            planner.record_check_ins(range(2), check_in, job.guarantee)
+        assert_budget_is_filled(2 * cost, compute_cost(await planner.plan_job("third")))
 
 
 async def test_a_raised_total_limit_adds_budget_although_the_clients_reported_none_left():

@@ -74,11 +74,19 @@ async def test_lost_descriptor_returns_from_the_coordinator(tmp_path, damage_blo
     assert status.phase == "running"
 
 
-async def test_lost_envelopes_pause_the_job_and_another_one_runs_after_its_cancellation(tmp_path):
+@pytest.mark.parametrize("is_ledger_damaged", [False, True])
+async def test_lost_envelopes_pause_the_job_and_another_one_runs_after_its_cancellation(
+    tmp_path, is_ledger_damaged
+):
     async with run_job_without_key_holder(tmp_path) as (operator, node_directory, blob_path):
-        for path in set(blob_path.parent.iterdir()) - {get_ledger_path(blob_path.parent)}:
-            path.write_bytes(b"damaged")
+        ledger = (ledger_path := get_ledger_path(blob_path.parent)).read_bytes()
+        for path in list(blob_path.parent.iterdir()):
+            if is_ledger_damaged or path != ledger_path:
+                path.write_bytes(b"damaged")
         async with run_tasks([run_key_holder(node_directory)]):
+            if is_ledger_damaged:
+                await wait_for_status(operator, "tiny", lambda item: ledger_path.name in (item.reason or ""))
+                ledger_path.write_bytes(ledger)
             status = await wait_for_phase(operator, "tiny", "paused")
             assert status.reason_code == "key_lost" and "--from" in status.reason
             await operator.control_job("tiny", "cancel")

@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.privacy.self_pause import SCENARIOS, simulate_job
-from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT
+from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, SET_WORD_COUNT, encode_statistics
 from fedlap.coordinator.feedback.quality import assess_quality
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.statistics import ClientStatistics
 from tests.coordinator.jobs import create_job, create_summary
 from tests.support.masking import MaskedJob
 from tests.support.statistics import create_history
@@ -160,6 +161,24 @@ def test_any_words_in_one_set_neither_cause_nor_prevent_a_pause_without_noise(se
         history = create_history(job, lambda _, members=members: members, forged_words=words, train_loss=2.5)
         assert find_pause_round(job, history) == expected_round
         assert (history[-1].train_loss, history[-1].gain.value) == pytest.approx((2.5, -rise), abs=1e-3)
+
+
+ONE_SET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cohort below four minimum sums has one set"
+)
+
+
+@pytest.mark.parametrize("cohort_size", [*(pytest.param(size, marks=ONE_SET) for size in (100, 399)), 400])
+def test_a_forger_does_not_pause_a_job_without_noise_under_the_default_minimum_sum(cohort_size):
+    settings = {"rounds": 3, "clients_per_round": cohort_size, "privacy_epsilon": "inf"}
+    job = MaskedJob(policy=PrivacyPolicy(max_epsilon="inf"), **settings).descriptor
+    uniforms = np.full(FIELD_COUNT, 0.5)
+    rise_words, flat_words = (
+        encode_statistics(job, 3, ClientStatistics(loss_difference=rise), uniforms) for rise in (1.0, 0.0)
+    )
+    forged_words = cohort_size // job.masking.evaluation_set_count * (rise_words - flat_words)
+    history = create_history(job, lambda _: [create_member(2)] * cohort_size, forged_words=forged_words)
+    assert find_pause_round(job, history) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fleet below three minimum sums has one set")

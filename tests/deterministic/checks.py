@@ -23,6 +23,7 @@ from fedlap.protocol import key_holder_messages as key_holder_api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.node_messages import EXCHANGE_PATH
+from fedlap.protocol.operator_messages import JOB_ACTION_PATH, JOB_PATH
 from fedlap.protocol.seal_messages import FREEZE_PATH
 from fedlap.transport.access import protect_route
 from fedlap.transport.server import read_message
@@ -32,6 +33,12 @@ from tests.deterministic.hosts import get_current_host
 
 # The largest error in one client's part of a version, relative to a whole part.
 _PART_TOLERANCE = 0.2
+
+
+def _decode_body(response):
+    return json.loads(
+        gzip.decompress(response.body) if "Content-Encoding" in response.headers else response.body
+    )
 
 
 class Checker:
@@ -51,6 +58,12 @@ class Checker:
         """By digest: the updates that clients have encoded."""
         self.positions = []
         """Of the replies that clients have received."""
+        self._ended_job_ids = set()
+        """The jobs that a coordinator has reported as finished or cancelled."""
+        self._ended_predecessor_ids = {}
+        """By job: _ended_job_ids at its submission."""
+        self._completed_job_ids = defaultdict(set)
+        """By client."""
         self._cluster = cluster
         self._manifests = {}
         self._blobs = {}
@@ -109,13 +122,13 @@ class Checker:
                 self.positions.append(reply.position)
             case events.JobOpened():
                 previous_id, _ = self._client_versions.get(client_id, (event.job_id, -1))
-                job_ids, concurrent_ids = self._cluster.job_ids, self._cluster.concurrent_job_ids
-                if (
-                    job_ids.index(event.job_id) < job_ids.index(previous_id)
-                    and event.job_id not in concurrent_ids
+                if previous_id != event.job_id and not self._may_open_job(
+                    client_id, previous_id, event.job_id
                 ):
                     self.report("P3", f"{client_id} went back from job {previous_id} to {event.job_id}")
                 self._client_versions[client_id] = event.job_id, event.manifest_version
+            case events.JobCompleted():
+                self._completed_job_ids[client_id].add(event.job_id)
             case events.ManifestVerified(manifest=manifest):
                 job_id, version = self._client_versions.get(client_id, (None, -1))
                 if (manifest.job_id, manifest.version) != (job_id, version + 1):
@@ -131,6 +144,18 @@ class Checker:
                     self.report(
                         "P3", f"block {event.block} of {client_id} differs from version {event.version}"
                     )
+
+    def record_submission(self, job_id):
+        self._ended_predecessor_ids[job_id] = set(self._ended_job_ids)
+
+    def _may_open_job(self, client_id, previous_id, job_id):
+        """No client returns to a job that it has completed, or that ended before previous_id existed."""
+        if job_id in self._completed_job_ids[client_id] | self._ended_predecessor_ids.get(previous_id, set()):
+            return False
+        job_ids = self._cluster.job_ids
+        return (
+            job_ids.index(job_id) > job_ids.index(previous_id) or job_id in self._cluster.concurrent_job_ids
+        )
 
     def check_announcement(self, job_id, version, digest):
         if (job_id, version) in self.announcements:
@@ -303,9 +328,11 @@ class Checker:
 
     def _observe_reply(self, path, message, response):
         if path == FREEZE_PATH:
-            body = gzip.decompress(response.body) if "Content-Encoding" in response.headers else response.body
-            for update in json.loads(body)["contributions"]:
+            for update in _decode_body(response)["contributions"]:
                 self.offered_updates[message.round][update["client_id"]] = update
+        elif path in (JOB_PATH, JOB_ACTION_PATH):
+            if (status := _decode_body(response))["phase"] in ("finished", "cancelled"):
+                self._ended_job_ids.add(status["job_id"])
         elif path == EXCHANGE_PATH:
             self._check_invitations(message)
         elif path == key_holder_api.RELEASE_PATH:

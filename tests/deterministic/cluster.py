@@ -148,6 +148,7 @@ class Cluster:
         )
         directory = self.directory / "model"
         self.job_ids.append(job_id)
+        self.checker.record_submission(job_id)
         await self.run_as_operator(
             submit_tiny_job(
                 self.operator, directory, replace(spec, **spec_fields), job_id, 2, settings.parameter_count

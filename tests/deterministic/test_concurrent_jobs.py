@@ -11,6 +11,7 @@ from msgspec import structs
 from fedlap import failpoints
 from fedlap.aggregator.disk_probe import DiskProbe
 from fedlap.aggregator.upload.rounds import OpenRound
+from fedlap.client import events
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.links.prober import Prober
 from fedlap.operations.cluster.drain import drain_aggregator
@@ -151,6 +152,25 @@ def test_a_canary_runs_beside_a_paused_job_and_keeps_its_clients_through_its_res
     with apply_mutation(MUTATIONS["resumed_job_keeps_its_members"]):
         violations = run_simulation(resume_job_whose_clients_have_moved, 0, settings).checker.violations
     assert violations and violations[0][0] == "one job"
+
+
+@pytest.mark.parametrize("ending", [None, "cancelled before the submission", "completed by the client"])
+def test_checker_reports_a_return_to_a_concurrent_job_only_if_it_has_ended(ending):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        if ending == "cancelled before the submission":
+            await control_job(cluster, JOB_ID, "cancel")
+        await cluster.start_concurrent_job(OTHER_ID)
+        completions = [events.JobCompleted(JOB_ID, 4)] * (ending == "completed by the client")
+        openings = [events.JobOpened(job_id, 0, 0) for job_id in (OTHER_ID, JOB_ID)]
+        for event in (*completions, *openings):
+            cluster.checker.observe_client_event("planted", event)
+
+    violations = run_simulation(
+        run_schedule, 0, replace(TWO_JOBS, rounds=4, other_jobs=())
+    ).checker.violations
+    assert ["planted went back" in message for _, message in violations] == [True] * bool(ending)
 
 
 def test_a_job_gets_its_only_eligible_clients_from_one_that_can_use_any():

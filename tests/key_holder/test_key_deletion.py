@@ -10,14 +10,17 @@ import pytest
 from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator import key_registration
 from fedlap.coordinator.server import run_coordinator
+from fedlap.coordinator.state.migration import read_state
 from fedlap.key_holder import maintenance
 from fedlap.operations.backups.backup import create_backup, restore_backup
 from fedlap.operations.cluster.provisioning import ProfileIssuer, get_node_directory
 from fedlap.operations.custody.key_holders import connect_key_holders
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.replication.state_files import read_record
 from fedlap.runtime.config import update_node_settings
 from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.storage.blobs import BlobStore
 from fedlap.storage.toml_files import write_toml_file
 from tests.coordinator.fleet import run_tasks, wait_for_phase
 from tests.key_holder.service import run_key_holders
@@ -222,17 +225,24 @@ async def test_leader_on_an_old_copy_of_its_disk_spares_the_key_of_a_later_job(
 
 
 async def test_leader_logs_the_audit_entry_of_a_restore_once(deployment, tmp_path, caplog):
+    def pop_audit_lines():
+        lines = [(record.index, record.action) for record in caplog.records if record.message == "audit"]
+        caplog.clear()
+        return lines
+
     caplog.set_level("INFO", "fedlap.coordinator.state.store")
     async with deployment.run_coordinator():
         await deployment.submit_job("saved")
         await asyncio.to_thread(create_backup, deployment.coordinator, tmp_path / "backup")
-    shutil.rmtree(deployment.coordinator / "data")
+    assert pop_audit_lines() == [(0, "submit")]
+    shutil.rmtree(data_directory := deployment.coordinator / "data")
     await asyncio.to_thread(restore_backup, tmp_path / "backup", deployment.coordinator)
     async with run_tasks([run_aggregator(get_node_directory(deployment.directory, "aggregator-1"))]):
-        for job_id in ("first", "second"):
+        for job_id, new_lines in (("first", [(1, "restore"), (2, "submit")]), ("second", [(3, "submit")])):
+            # A new leader repeats the entries of the last write, which its predecessor may not have logged.
+            state = read_state(read_record(data_directory), BlobStore(data_directory / "blobs"))
+            first_index = len(state.audit_log) - state.unlogged_entry_count
             async with deployment.run_coordinator():
                 await deployment.submit_job(job_id)
-    lines = [(record.index, record.action) for record in caplog.records if record.message == "audit"]
-    # A new leader repeats the entries of the last write, which its predecessor may not have logged.
-    assert list(dict.fromkeys(lines)) == list(enumerate(["submit", "restore", "submit", "submit"]))
-    assert lines.count((1, "restore")) == 1
+            previous_line = (new_lines[0][0] - 1, "submit")
+            assert pop_audit_lines() == [previous_line] * (first_index == previous_line[0]) + new_lines

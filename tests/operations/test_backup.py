@@ -110,6 +110,19 @@ def test_backup_without_its_record_keeps_its_blobs(tmp_path, nodes, caplog):
     assert restore_backup(tmp_path / "backup", nodes[1]).jobs[0].job_id == "job-1"
 
 
+def test_backup_with_only_its_spare_record_is_not_replaced_by_another_history(tmp_path, nodes):
+    digest = commit_job(nodes[0], 1)
+    create_backup(nodes[0], tmp_path / "backup")
+    (tmp_path / "backup" / "record.json").unlink()
+
+    for index in (2, 3):
+        commit_job(nodes[0], index, Lineage("other"))
+        with pytest.raises(ConflictError, match="left unchanged"):
+            create_backup(nodes[0], tmp_path / "backup")
+
+    assert restore_backup(tmp_path / "backup", nodes[1]).jobs[0].descriptor_digest == digest
+
+
 @pytest.mark.parametrize("is_record_written", [False, True])
 def test_update_deletes_the_blobs_that_an_interrupted_one_left(
     tmp_path, nodes, monkeypatch, is_record_written

@@ -1,6 +1,7 @@
 """Long lists, wrong clocks, the stored copies, and replacements that nobody has revoked."""
 
 import asyncio
+import contextlib
 import re
 import shutil
 import time
@@ -202,6 +203,24 @@ async def test_single_key_holder_confirms_no_revocation_that_no_coordinator_has_
     replace_node(holders, "key-holder-1")
     async with run_nodes(tmp_path, "coordinator-1", "key-holder-1"):
         await wait_until(is_refused)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replacement awaits no coordinator's copy")
+async def test_replacement_of_a_single_key_holder_never_accepts_a_revoked_token(tmp_path):
+    provision_cluster(tmp_path)
+    profile = create_access_profile(holders := tmp_path / "key-holders", "operator", "program")
+
+    async def is_serving():
+        return await request_status(tmp_path, "key-holder-1", "other") == 200
+
+    async with run_nodes(tmp_path, "coordinator-1", "key-holder-1"), OperatorClient(profile) as client:
+        await client.add_revocation("subject:stolen")
+    shutil.rmtree(get_node_directory(tmp_path, "key-holder-1") / "data")
+    replace_node(holders, "key-holder-1")
+    async with run_nodes(tmp_path, "key-holder-1"):
+        with contextlib.suppress(AssertionError):  # A replacement may refuse everyone without a coordinator.
+            await wait_until(is_serving)
+        assert await request_status(tmp_path, "key-holder-1", "stolen") != 200
 
 
 async def test_single_key_holder_regains_a_revocation_that_its_directory_lacks(tmp_path):

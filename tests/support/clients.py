@@ -40,6 +40,8 @@ class Device:
         self._releases: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self.on_event: Callable[[events.Event], None] = lambda event: None
         self.events: list[events.Event] = []
+        self.completion_checksums: dict[str, tuple[str, ...]] = {}
+        """By job id: the checksums of the trainer's blocks at the time of the latest JobCompleted."""
         self.task: asyncio.Task[None] | None = None
 
     def start_client(self) -> None:
@@ -74,6 +76,8 @@ class Device:
         return tuple(compute_digest(block.tobytes()) for block in self.trainer.blocks)
 
     def _record_event(self, event: events.Event) -> None:
+        if isinstance(event, events.JobCompleted) and isinstance(self.trainer, TinyTrainer):
+            self.completion_checksums[event.job_id] = self.get_trainer_checksums()
         self.events.append(event)
         self.on_event(event)
 

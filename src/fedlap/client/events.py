@@ -156,7 +156,10 @@ class JobRefused:
 
 @dataclass(frozen=True, slots=True)
 class JobCompleted:
-    """The final version is installed, and verified in the trainer if a model is loaded."""
+    """The final version is installed, and verified in the trainer if a model is loaded.
+
+    With a guarantee or round_seconds the event does not wait for a trainer whose last write is overdue.
+    """
 
     job_id: str
     version: int
