@@ -47,6 +47,13 @@ So the clamp and the packing cost nothing measurable, and the shorter tenure pay
 **The sample's size matters more than I assumed.** Two clients had been within a point of 16 at epsilon 8. At a server rate of 14 their sampling noise costs 15 points against eight, and makes the new plan look worse than the old one.
 If that loss is proportional to 1 / clients, the whole cohort would reach 67% in the first job and 87% in the last. That is an extrapolation from two points. A small sample also biases a sweep towards low rates.
 
+After [the fix of F7](bugs/r6-F7-rehearsal.md), with seed 1, `evaluation_count=1` and smaller samples:
+
+| Job | Trained clients | Final loss | Gain | Drift |
+|---|---|---|---|---|
+| 6,500 of 1,000,000 phones, epsilon 2, delta 1e-7 | 4 | 2.040 | 74.5% | 0.67 |
+| 2,000 of 20,000 phones, epsilon 8, delta 1e-6 | 2 | 2.182 | 61.4% | 0.44 |
+
 ### Other models and the engine
 
 | Run | Trained clients | Loss | Gain |

@@ -20,7 +20,7 @@ The settings accepted every key of a job, and nobody had checked which ones the 
 The transfer *times* of patches still use an assumed size, because the fleet runs before the training. So `revision_precision` changes the bytes and the loss, but not the hours.
 
 **Published figures.** The two runs behind the README's hours [were repeated](../hours-to-quality.md#after-the-fix-of-the-rehearsal), and moved by -0.006 and +0.002 nats, which is less than three seeds differ. The reference has no overlap, so the bug did not touch it.
-The two main gains, 81% and 66% with eight trained clients, take about 90 core-minutes each. They were not repeated at that size, and are removed from the manual. The other figures are marked. On the tester's tiny model, with a point after each round,
+The two main gains, 81% and 66% with eight trained clients, take about 90 core-minutes each. They were not repeated at that size, so the manual has [new runs with fewer](../rehearsal.md#runs) instead. The other figures are marked. On the tester's tiny model, with a point after each round,
 the bug cost 16% of the gain. The published runs had a point every 5 to 30 rounds by default. The fit of `job validate`'s prediction may share the error.
 
 **Tests.** `tests/rehearsal/test_job_keys.py`. `test_a_sweep_shows_that_noise_costs_learning` expected 128 tokens a step without noise, which was the bug. It now applies the same limits to both runs, with 57 and 128 tokens.
