@@ -3,6 +3,8 @@
 import copy
 import functools
 import itertools
+import re
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,8 +17,9 @@ from fedlap.protocol.log import LogReference
 from fedlap.protocol.node_messages import JobView
 from tests.aggregator.test_check_ins import exchange_reports, send_check_in, start_poll
 from tests.support.aggregators import run_aggregators
-from tests.support.cluster import wait_until
+from tests.support.cluster import create_http_client, wait_until
 
+ALERTS_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 SPOOL_LIMIT_BYTES = 150_000
 """Four updates."""
 
@@ -58,6 +61,22 @@ async def test_full_quota_leaves_the_other_job_its_own(tmp_path):
         await leader.start_job()
         second = await start_second_job(leader)
         assert [len(await fill_quota(item)) for item in (leader, second)] == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="the alert reads only the total of the spool")
+async def test_spool_alert_reads_a_series_that_rises_when_one_quota_sheds_uploads(tmp_path):
+    async with run_aggregators(tmp_path, spool_limit_bytes=SPOOL_LIMIT_BYTES) as leader:
+        await leader.start_job()
+        await start_second_job(leader)
+        await fill_quota(leader)
+        async with (
+            create_http_client(tmp_path, "viewer", "monitor") as http,
+            http.request("GET", leader.urls[0] + "/metrics") as response,
+        ):
+            samples = dict(re.findall(r"^(fedlap_\S+) (\S+)$", await response.text(), re.MULTILINE))
+    assert float(samples["fedlap_aggregator_spool_bytes"]) < 0.5 * SPOOL_LIMIT_BYTES
+    rule = ALERTS_PATH.read_text().partition("FedlapSpoolNearlyFull")[2].partition("for:")[0]
+    assert [float(samples[series]) for series in re.findall(r"rate\((\S+)\[\w+\]\) > 0\s", rule)] == [1]
 
 
 async def test_small_job_claims_only_this_aggregators_part_of_its_uploads(tmp_path):

@@ -127,6 +127,21 @@ async def test_failure_case_14_non_finite_or_huge_update_leaves_the_sum_unchange
     await assert_round_counts(leader, [valid])
 
 
+@pytest.mark.xfail(strict=True, reason="the validator accepts every supported width")
+@pytest.mark.parametrize(
+    ("upload_bits", "max_bits", "refused_bits"), [("auto", 4, 8), (2, 2, 4), (4, 4, 16), (8, 8, 16)]
+)
+async def test_plain_update_above_upload_bits_is_invalid(leader, upload_bits, max_bits, refused_bits):
+    await leader.start_job(job_id="job-2", upload_bits=upload_bits)
+    reply = await leader.send_upload("client", 1, leader.create_payload(1, 0, bits=refused_bits))
+    assert (reply.status, reply.reason) == ("invalid", "size")
+    assert "upload_bits" in reply.message
+    payloads = [leader.create_payload(1, seed, bits=bits) for seed, bits in enumerate((2, max_bits))]
+    for index, payload in enumerate(payloads):
+        assert (await leader.send_upload(f"client-{index}", 1, payload)).status == "received"
+    await assert_round_counts(leader, payloads)
+
+
 async def test_failure_case_15_weight_outside_the_cap_is_refused(leader):
     for weight in (0, -1, leader.job.max_update_weight + 1, 2**62):
         reply = await leader.send_upload(f"client{weight}", 1, leader.create_payload(1, 0, weight=weight))
