@@ -106,11 +106,14 @@ groups:
           summary: "Invalid and stale uploads exceed 10% of the received ones."
           runbook: docs/runbook.md#uploads-are-refused
       - alert: FedlapSpoolNearlyFull
-        expr: fedlap_aggregator_spool_bytes > 0.9 * fedlap_aggregator_spool_limit_bytes
+        # A job that has filled its quota is refused although the spool has free space.
+        expr: >-
+          fedlap_aggregator_spool_bytes > 0.9 * fedlap_aggregator_spool_limit_bytes
+          or sum without (reason) (rate(fedlap_aggregator_upload_refusals_total{reason="overloaded"}[2m])) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is about to shed uploads."
+          summary: "{{ $labels.instance }} sheds uploads, or is about to."
           runbook: docs/runbook.md#uploads-are-refused
       - alert: FedlapDiskLow
         expr: fedlap_disk_free_bytes < 10e9

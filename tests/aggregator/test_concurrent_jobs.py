@@ -63,7 +63,6 @@ async def test_full_quota_leaves_the_other_job_its_own(tmp_path):
         assert [len(await fill_quota(item)) for item in (leader, second)] == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="the alert reads only the total of the spool")
 async def test_spool_alert_reads_a_series_that_rises_when_one_quota_sheds_uploads(tmp_path):
     async with run_aggregators(tmp_path, spool_limit_bytes=SPOOL_LIMIT_BYTES) as leader:
         await leader.start_job()
@@ -76,7 +75,7 @@ async def test_spool_alert_reads_a_series_that_rises_when_one_quota_sheds_upload
             samples = dict(re.findall(r"^(fedlap_\S+) (\S+)$", await response.text(), re.MULTILINE))
     assert float(samples["fedlap_aggregator_spool_bytes"]) < 0.5 * SPOOL_LIMIT_BYTES
     rule = ALERTS_PATH.read_text().partition("FedlapSpoolNearlyFull")[2].partition("for:")[0]
-    assert [float(samples[series]) for series in re.findall(r"rate\((\S+)\[\w+\]\) > 0\s", rule)] == [1]
+    assert [float(samples[series]) for series in re.findall(r"rate\((\S+)\[\w+\]\)+ > 0\s", rule)] == [1]
 
 
 async def test_small_job_claims_only_this_aggregators_part_of_its_uploads(tmp_path):

@@ -36,7 +36,7 @@ async def wait_for_spool_size(leader, size_bytes):
 
 
 async def test_mean_is_exact_for_mixed_widths_over_several_segments(leader):
-    await leader.start_job(600_001, "job-2")
+    await leader.start_job(600_001, "job-2", upload_bits=16)
     payloads = [leader.create_payload(1, seed, bits=(2, 4, 8, 16)[seed % 4]) for seed in range(37)]
     await asyncio.gather(
         *(
@@ -114,6 +114,7 @@ async def test_second_payload_never_replaces_a_complete_one(leader):
 
 @pytest.mark.parametrize("bits", [4, 16])
 async def test_failure_case_14_non_finite_or_huge_update_leaves_the_sum_unchanged(leader, bits):
+    await leader.start_job(job_id="job-2", upload_bits=bits)
     valid = leader.create_payload(1, 0)
     await leader.send_upload("valid", 1, valid)
     for index, value in enumerate([np.nan, np.inf, -np.inf, 1e3]):
@@ -127,7 +128,6 @@ async def test_failure_case_14_non_finite_or_huge_update_leaves_the_sum_unchange
     await assert_round_counts(leader, [valid])
 
 
-@pytest.mark.xfail(strict=True, reason="the validator accepts every supported width")
 @pytest.mark.parametrize(
     ("upload_bits", "max_bits", "refused_bits"), [("auto", 4, 8), (2, 2, 4), (4, 4, 16), (8, 8, 16)]
 )

@@ -96,6 +96,10 @@ class PlainScheme:
 
     def create_validator(self, terms: UpdateTerms, size_bytes: int) -> _PlainValidator:
         parameter_count = self._job.count_parameters(terms.round)
+        if size_bytes > (max_size_bytes := self.compute_update_size(parameter_count, self.widths[0])):
+            raise update.InvalidUpdateError(
+                "size", f"update has {size_bytes} bytes, but upload_bits permits at most {max_size_bytes}"
+            )
         return _PlainValidator(self._job, parameter_count, terms.base_digest, size_bytes, terms.round)
 
     def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Sliceable], sign: int = 1) -> None:
