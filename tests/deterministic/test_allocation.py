@@ -7,11 +7,14 @@ from dataclasses import replace
 
 import pytest
 
+from fedlap.aggregator.upload import service as upload_service
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.eligibility import AttributeRange
 from fedlap.protocol.errors import NotFoundError
 from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.transport.server import get_identity
+from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS
 from tests.deterministic.clients import VirtualTimeLearner
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 from tests.deterministic.test_concurrent_jobs import OTHER_ID, ignore_planted_errors
@@ -255,3 +258,46 @@ def test_a_slow_job_that_moves_keeps_its_clients(
 
     monkeypatch.setattr(trainer, "create_tiny_model", create_model)
     run_checked_simulation(run_schedule, train_seconds=train_seconds, parameter_count=2**16 // block_count)
+
+
+async def start_competing_jobs(cluster):
+    """JOB_ID needs all four clients, and has the stronger claim."""
+    await cluster.start_servers()
+    await cluster.start_job(rounds=1000, priority=100, min_updates=4)
+    await cluster.start_clients()
+    await cluster.wait_for_version(2)
+    await cluster.start_concurrent_job(OTHER_ID, min_updates=2)
+
+
+@pytest.mark.xfail(strict=True, reason="an upload counts only while its client is connected")
+@pytest.mark.parametrize("bytes_per_second", [1000, 2000])
+def test_a_job_keeps_its_clients_during_an_upload_that_saturates_its_link(bytes_per_second, withdrawals):
+    async def run_schedule(cluster):
+        await start_competing_jobs(cluster)
+        cluster.list_hosts("client")[3].uplink.set_rate(bytes_per_second)
+        start_time = asyncio.get_running_loop().time()
+        await cluster.wait_until(lambda: withdrawals or cluster.checker.get_announced_version() > 2, 1000)
+        assert not withdrawals and cluster.checker.get_announced_version() > 2
+        assert asyncio.get_running_loop().time() > start_time + 70
+
+    run_checked_simulation(run_schedule, parameter_count=2**18, coordinator_count=1)
+
+
+def test_a_job_whose_upload_gains_no_byte_gives_up_its_clients(monkeypatch):
+    async def receive_body(request, *arguments, receive_body=upload_service.receive_body):
+        if is_stalled and get_identity(request).subject == "client-3":
+            stalled_requests.append(request)
+            await asyncio.sleep(STALL_TIMEOUT_SECONDS)
+        else:
+            await receive_body(request, *arguments)
+
+    async def run_schedule(cluster):
+        nonlocal is_stalled
+        await start_competing_jobs(cluster)
+        is_stalled = True
+        await cluster.wait_for_version(1, 200, OTHER_ID)
+
+    is_stalled, stalled_requests = False, []
+    monkeypatch.setattr(upload_service, "receive_body", receive_body)
+    run_checked_simulation(run_schedule, coordinator_count=1)
+    assert stalled_requests
