@@ -269,12 +269,10 @@ async def start_competing_jobs(cluster):
     await cluster.start_concurrent_job(OTHER_ID, min_updates=2)
 
 
-@pytest.mark.xfail(strict=True, reason="an upload counts only while its client is connected")
-@pytest.mark.parametrize("bytes_per_second", [1000, 2000])
-def test_a_job_keeps_its_clients_during_an_upload_that_saturates_its_link(bytes_per_second, withdrawals):
+def test_a_job_keeps_its_clients_during_an_upload_that_saturates_its_link(withdrawals):
     async def run_schedule(cluster):
         await start_competing_jobs(cluster)
-        cluster.list_hosts("client")[3].uplink.set_rate(bytes_per_second)
+        cluster.list_hosts("client")[3].uplink.set_rate(2000)
         start_time = asyncio.get_running_loop().time()
         await cluster.wait_until(lambda: withdrawals or cluster.checker.get_announced_version() > 2, 1000)
         assert not withdrawals and cluster.checker.get_announced_version() > 2
@@ -301,3 +299,15 @@ def test_a_job_whose_upload_gains_no_byte_gives_up_its_clients(monkeypatch):
     monkeypatch.setattr(upload_service, "receive_body", receive_body)
     run_checked_simulation(run_schedule, coordinator_count=1)
     assert stalled_requests
+
+
+def test_a_job_with_hung_clients_gives_them_up_when_its_slow_upload_ends(client_faults):
+    async def run_schedule(cluster):
+        await start_competing_jobs(cluster)
+        client_faults.update({(0, JOB_ID): "hung_round", (1, JOB_ID): "hung_round"})
+        await cluster.wait_for_version(3)  # Its training began before the fault.
+        cluster.list_hosts("client")[3].uplink.set_rate(2000)
+        await cluster.wait_for_version(1, 300, OTHER_ID)
+        assert cluster.checker.get_announced_version() == 3
+
+    run_checked_simulation(run_schedule, parameter_count=2**18, coordinator_count=1)

@@ -337,8 +337,10 @@ class ClientAllocator:
             present_clients = receiver.list_present_clients(now)
             silent_clients = [item for item in present_clients if item.client_id in receiver.silent_ids]
             moves = self._plan_moves(receiver, silent_clients, now)
-        receiver.is_infeasible = receiver.client_count + len(moves) < min_count
-        if receiver.is_infeasible:
+        if receiver.client_count + len(moves) < min_count:
+            if receiver.demand.activity.is_uploading:
+                return  # An upload that saturates a link delays its client's check-ins, so it looks absent.
+            receiver.is_infeasible = True
             # It would otherwise take the same clients again, as soon as another job has made them work.
             has_failed = detector.has_taken_clients or len(receiver.list_present_clients(now)) >= min_count
             if detector.is_attempting and has_failed:

@@ -151,22 +151,23 @@ class JobRunner:
         invitations, open_rounds = scheduler.invitations, scheduler.open_rounds
         periods = [item.plan.period_seconds for item in open_rounds if item.plan]
         period_seconds = max(periods, default=invitations.period_seconds or 0.0)
+        timeout_seconds = max(
+            _ACTIVITY_TIMEOUT_PERIODS * period_seconds,
+            invitations.max_load_seconds,
+            _MIN_ACTIVITY_TIMEOUT_SECONDS,
+        )
         update_count, is_uploading = 0, False
         for oldest in open_rounds[:1]:
             update_count = min(len(oldest.progress.delivered_ids), min_updates)
             is_uploading = (
-                oldest.progress.active_upload_count > 0
+                self._pool.has_advancing_upload(self.job_id, oldest.number, timeout_seconds)
                 and update_count < min_updates
                 and scheduler.outage is None
                 and sum(self._pool.count_refusals(self.job_id, oldest.number).values()) < min_updates
             )
         lagging_clients = (*invitations.readiness.catching_up, *invitations.readiness.stalled)
         return JobActivity(
-            timeout_seconds=max(
-                _ACTIVITY_TIMEOUT_PERIODS * period_seconds,
-                invitations.max_load_seconds,
-                _MIN_ACTIVITY_TIMEOUT_SECONDS,
-            ),
+            timeout_seconds=timeout_seconds,
             latest_version=self.chain.latest_version,
             completed_step_count=update_count + len(self._step_times),
             lagging_clients=lagging_clients,

@@ -34,7 +34,7 @@ class JobActivity:
     is_idle: bool = False
     """It has min_updates ready clients and no lagging one, but no open round."""
     is_uploading: bool = False
-    """Updates that the oldest open round needs are arriving."""
+    """An update that the oldest open round needs has advanced within timeout_seconds."""
     has_outage: bool = False
     """The servers accept no update, so a retry would be useless."""
 

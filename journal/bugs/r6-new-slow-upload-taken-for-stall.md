@@ -1,0 +1,14 @@
+# New: a job lost its clients while its last upload still advanced
+
+**Found** while checking a model tester's lead, that a trickling upload keeps a job in progress for ever. The opposite showed: with an uplink of 2 kB/s, a job of priority 100 was blocked halfway through the upload that it needed.
+
+**Cause.** An upload counted only while its connection was open, and a client on a saturated link reconnects often. Its check-ins also arrive late, so it looked absent, and its job infeasible.
+
+**Fix.** Aggregators report `upload_idle_seconds`, the time since an incomplete upload gained a byte. A job is uploading while that is within its timeout, and is not judged infeasible meanwhile. An open connection alone no longer counts.
+
+**The lead.** A connection that delivered no byte did not keep a job in progress, before or after the fix. A job whose other clients hang keeps them until the slow upload ends, because only counts reach the leader, not the uploaders' ids.
+A modified client can lengthen that at will, with a byte per timeout or by starting again. A minimum rate would take a slow link for a stall.
+
+**Tests.** The last three of `tests/deterministic/test_allocation.py`. At 1 kB/s no byte of the upload reached the aggregator, so the job gave up its clients, and the test does not use that rate.
+
+**Cost.** A job whose client dies during an upload is blocked up to one timeout later. During a rolling upgrade, uploads at an aggregator of 0.5.0 count only when they are complete.
