@@ -378,3 +378,45 @@ async def test_round_1_waits_until_enough_unrevoked_clients_have_checked_in(kind
     assert scheduler.decide_action(now + 5) == "wait"
     planner.record_check_ins(range(11, 32))
     assert "none is spent yet" not in load_model(range(8, 11))
+
+
+EARLIER_RELEASE = CheckIn(max_job_format=5)
+_OLD_CLIENTS = pytest.mark.xfail(strict=True, reason="the sample lacks the clients' formats")
+
+
+@contextlib.asynccontextmanager
+async def run_planner_of_large_jobs(enrolled_count):
+    settings = {"rounds": ROUND_COUNT, "clients_per_round": 2, "parameter_count": 2**16, "upload_bits": 16}
+    async with run_key_holders(POLICY, **settings) as holders:
+        planner = Planner(holders)
+        await planner.enrol_clients(enrolled_count)
+        yield planner
+
+
+@_OLD_CLIENTS
+async def test_a_job_is_planned_for_the_clients_that_can_read_its_format():
+    async with run_planner_of_large_jobs(enrolled_count=12) as planner:
+        planner.record_check_ins(range(12))
+        whole_fleet = await planner.plan_job("first", range_check="sampled")
+        planner.record_check_ins(range(12), EARLIER_RELEASE)
+        with pytest.raises(InvalidInputError, match='upgrade them, or set range_check = "sampled"'):
+            await planner.plan_job("first")
+        assert (await planner.plan_job("first", fleet_size=12)).format_version == 6
+        planner.record_check_ins(range(3))
+        job, expected = await planner.plan_job("first"), await planner.plan_job("first", fleet_size=3)
+        assert job.masking.noise_multiplier == expected.masking.noise_multiplier
+        assert job.masking.noise_multiplier > whole_fleet.masking.noise_multiplier
+        assert await planner.plan_job("first", range_check="sampled") == whole_fleet
+
+
+@_OLD_CLIENTS
+async def test_a_job_does_not_start_on_the_budgets_of_clients_that_cannot_read_its_format():
+    async with run_planner_of_large_jobs(enrolled_count=32) as planner:
+        job, now = await planner.plan_job("first", rounds=12), get_time()
+    scheduler = Scheduler(job, create_job()[1], now, planner.sample)
+    planner.record_check_ins(range(2, 32), EARLIER_RELEASE)
+    check_in = CheckIn("first", 0, 0, budget=create_allowance(job).create_report())
+    reports = [ClientReport(key, check_in, token_id=key) for key in ("client-0", "client-1")]
+    scheduler.invitations.record_reports(reports, now)
+    scheduler.refresh_plans(now, is_forced=True)
+    assert "the 2 clients that have checked in" in scheduler.reason.message

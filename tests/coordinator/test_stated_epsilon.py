@@ -214,6 +214,34 @@ async def test_no_bound_is_stated_if_jobs_of_0_5_0_may_be_missing_from_a_record_
     assert "No bound over all periods is known" in describe_privacy(job.descriptor)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge keeps has_all_jobs")
+async def test_no_bound_is_stated_after_a_merge_of_a_history_of_0_5_0_into_a_new_cluster(tmp_path):
+    async with run_history(MONTHLY_POLICY, tmp_path) as history:
+        async with history.run_release_0_5_0():
+            pass
+        await history.restart_empty()
+        history.store.state = await complete_job_records(ServiceState(), history.blobs)
+        assert "epsilon is at most 8." in describe_privacy(
+            (await history.run_job(periods=JANUARY)).descriptor
+        )
+        await history.merge_directory(history.former_directories[0])
+        job = await history.run_job(periods=FEBRUARY)
+    assert "No bound over all periods is known" in describe_privacy(job.descriptor)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no party has the job")
+async def test_no_bound_omits_a_job_without_noise_of_coordinators_that_started_empty_in_0_5_0(tmp_path):
+    async with run_history(replace(OPEN_POLICY, allow_plain_updates=False), tmp_path) as history:
+        async with history.run_release_0_5_0():
+            record = history.holders.record.copy()  # That release kept nothing of the job.
+            await history.run_job()
+            await history.holders.roll_back(record)
+            history.store.state = ServiceState()
+        await history.set_policy(MONTHLY_POLICY)
+        await history.run_job(periods=JANUARY)
+        await history.check_statements()
+
+
 async def test_restore_of_this_release_s_record_without_jobs_keeps_the_bound(tmp_path):
     async with run_history(MONTHLY_POLICY, tmp_path) as history:
         history.restore_state(await complete_job_records(ServiceState(), history.blobs))
