@@ -1629,6 +1629,12 @@ components:
         costs:
           $ref: '#/components/schemas/FleetCosts'
           default: {}
+        full_check:
+          anyOf:
+          - {$ref: '#/components/schemas/PolicyReply'}
+          - {type: 'null'}
+          default: null
+          description: The reply for a job of format 6, if a client that has checked in cannot read that format.
       required: [policy, identity_keys]
     PrivacyPolicy:
       description: The weakest job that clients and key holders accept. An unknown term is an error.

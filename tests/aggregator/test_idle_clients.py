@@ -73,3 +73,10 @@ def test_leader_hears_of_a_storm_only_as_far_as_each_job_needs():
         if idle_clients.take_report_token(COMMON if index % 100 else RARE, index / 1000)
     ]
     assert set(reported) >= set(range(0, 60_000, 100)) and len(reported) <= 600 + 1600
+
+
+def test_a_client_that_cannot_read_a_job_s_format_takes_none_of_its_report_tokens():
+    idle_clients = IdleClients()
+    idle_clients.set_demand({"job": (SPEC, 5.0)}, {"job": 6})
+    assert not idle_clients.take_report_token(CheckIn(max_job_format=5), 0.0)
+    assert idle_clients.take_report_token(CheckIn(max_job_format=6), 0.0)

@@ -381,7 +381,6 @@ async def test_round_1_waits_until_enough_unrevoked_clients_have_checked_in(kind
 
 
 EARLIER_RELEASE = CheckIn(max_job_format=5)
-_OLD_CLIENTS = pytest.mark.xfail(strict=True, reason="the sample lacks the clients' formats")
 
 
 @contextlib.asynccontextmanager
@@ -393,13 +392,12 @@ async def run_planner_of_large_jobs(enrolled_count):
         yield planner
 
 
-@_OLD_CLIENTS
 async def test_a_job_is_planned_for_the_clients_that_can_read_its_format():
     async with run_planner_of_large_jobs(enrolled_count=12) as planner:
         planner.record_check_ins(range(12))
         whole_fleet = await planner.plan_job("first", range_check="sampled")
         planner.record_check_ins(range(12), EARLIER_RELEASE)
-        with pytest.raises(InvalidInputError, match='upgrade them, or set range_check = "sampled"'):
+        with pytest.raises(InvalidInputError, match='upgrade the clients, or set range_check = "sampled"'):
             await planner.plan_job("first")
         assert (await planner.plan_job("first", fleet_size=12)).format_version == 6
         planner.record_check_ins(range(3))
@@ -409,7 +407,6 @@ async def test_a_job_is_planned_for_the_clients_that_can_read_its_format():
         assert await planner.plan_job("first", range_check="sampled") == whole_fleet
 
 
-@_OLD_CLIENTS
 async def test_a_job_does_not_start_on_the_budgets_of_clients_that_cannot_read_its_format():
     async with run_planner_of_large_jobs(enrolled_count=32) as planner:
         job, now = await planner.plan_job("first", rounds=12), get_time()

@@ -214,7 +214,6 @@ async def test_no_bound_is_stated_if_jobs_of_0_5_0_may_be_missing_from_a_record_
     assert "No bound over all periods is known" in describe_privacy(job.descriptor)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge keeps has_all_jobs")
 async def test_no_bound_is_stated_after_a_merge_of_a_history_of_0_5_0_into_a_new_cluster(tmp_path):
     async with run_history(MONTHLY_POLICY, tmp_path) as history:
         async with history.run_release_0_5_0():

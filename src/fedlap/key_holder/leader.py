@@ -264,6 +264,8 @@ class KeyHolderLeader:
                 yield parse_charges(data, len(request.entries))
 
         async with self._lock:
+            if not request.has_all_jobs:
+                await self.store.write_state(replace(self.store.state, has_all_jobs=False))
             await self.store.merge_entries(EntryBatch(request.entries, iterate_charges), get_audited_actor())
 
     async def merge_audit_page(self, page: AuditLogPage) -> None:

@@ -110,6 +110,8 @@ class PolicyReply(Message, frozen=True):
     """The key holders' directory is inside the cluster's, or was written before this was recorded."""
     costs: FleetCosts = FleetCosts()
     """The coordinators add them."""
+    full_check: "PolicyReply | None" = None
+    """The reply for a job of format 6, if a client that has checked in cannot read that format."""
 
 
 class CredentialSummary(Message, frozen=True):

@@ -149,3 +149,5 @@ class MergeRequest(Message, frozen=True):
     entries: Annotated[tuple[LedgerEntry, ...], msgspec.Meta(max_length=MAX_MERGE_ENTRY_COUNT)]
     chunk_digests: tuple[Digest, ...]
     """Of all their charges."""
+    has_all_jobs: bool = True
+    """Of that history. See KeyHolderState."""

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Mapping
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
-from fedlap.protocol.eligibility import Condition, describe_condition, is_eligible, meets_condition
+from fedlap.protocol.eligibility import Condition, describe_condition, meets_condition
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.fleet_messages import EligibleClients, UnmetCondition
 from fedlap.protocol.job import JobSpec
@@ -36,11 +36,18 @@ def estimate_count_range(match_count: int, sample_size: int, fleet_size: int) ->
 
 
 def count_eligible_clients(
-    sample: FleetSample, eligibility: Mapping[str, Condition], enrolled_count: int = 0, by: str | None = None
+    sample: FleetSample,
+    eligibility: Mapping[str, Condition],
+    enrolled_count: int = 0,
+    by: str | None = None,
+    job_format: int = 0,
 ) -> EligibleClients:
     """The enrolled clients that have not checked in are assumed to be like the others."""
     attributes = [client.attributes for client in sample.present.values.values()]
-    matches = [item for item in attributes if is_eligible(eligibility, item)]
+    matches = [
+        sample.present.values[key].attributes
+        for key in sorted(sample.list_eligible_ids(eligibility, job_format))
+    ]
     match_count, group_counts = len(matches), Counter(item[by] for item in matches if by in item)
     fleet_size = max(sample.present.estimate_count(), enrolled_count)
     unmet_conditions = []

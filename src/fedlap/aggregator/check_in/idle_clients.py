@@ -26,8 +26,8 @@ _REPORT_FACTOR = 4
 
 
 class _JobQueue:
-    def __init__(self, spec: JobSpec) -> None:
-        self.spec = spec
+    def __init__(self, spec: JobSpec, job_format: int) -> None:
+        self.spec, self.job_format = spec, job_format
         self.check_ins_per_second = 0.0
         # Clients without a contribution are preferred, so they must not queue behind the others.
         self.schedules: dict[bool, RetrySchedule] = collections.defaultdict(RetrySchedule)
@@ -47,10 +47,13 @@ class IdleClients:
         self._queues: dict[str, _JobQueue] = {}
         self._reserve = RetrySchedule()
 
-    def set_demand(self, demand: Mapping[str, tuple[JobSpec, float]]) -> None:
+    def set_demand(
+        self, demand: Mapping[str, tuple[JobSpec, float]], job_formats: Mapping[str, int] | None = None
+    ) -> None:
         """`demand` has the check-ins per second of eligible clients that each running job needs."""
         self._queues = {
-            job_id: self._queues.get(job_id) or _JobQueue(spec) for job_id, (spec, _) in demand.items()
+            job_id: self._queues.get(job_id) or _JobQueue(spec, (job_formats or {}).get(job_id, 0))
+            for job_id, (spec, _) in demand.items()
         }
         for job_id, queue in self._queues.items():
             queue.check_ins_per_second = min(max(demand[job_id][1], _MIN_JOB_RATE), _MAX_JOB_RATE)
@@ -93,5 +96,6 @@ class IdleClients:
         return {
             job_id: queue
             for job_id, queue in self._queues.items()
-            if is_eligible(queue.spec.eligibility, check_in.attributes)
+            if queue.job_format <= check_in.max_job_format
+            and is_eligible(queue.spec.eligibility, check_in.attributes)
         }

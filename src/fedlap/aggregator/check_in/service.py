@@ -186,7 +186,8 @@ class CheckInService:
                 job_id: (replies.descriptor.spec, request.check_in_demand.get(job_id, 0.0))
                 for job_id, replies in self.invitations.jobs.items()
                 if replies.job.state == "running"
-            }
+            },
+            {job_id: replies.descriptor.format_version for job_id, replies in self.invitations.jobs.items()},
         )
         self._exchanged_at = now = time.monotonic()
         self._batch_count += 1

@@ -115,6 +115,8 @@ async def merge_history(
             "with --same-history. Otherwise, or if you are unsure, merge each directory of its history with "
             "--other-history NAME and one NAME of your choice, which counts those costs again"
         )
+    if not state.has_all_jobs:
+        await client.merge_entries(MergeRequest((), (), has_all_jobs=False))
     for batch in batches:
         await _send_entries(client, batch)
     entries = (entry for batch in batches for entry in batch.entries)
