@@ -1,6 +1,6 @@
 # Review of the checks that changed after 0.5.0
 
-A model that wrote none of the changes compared 52950b07 with 51f39670: `tests/`, the audit and the scenarios. It read every hunk that removes a line, and every
+A model that wrote none of the changes compared 52950b07 with 6fd46586: `tests/`, the audit, the promise check and the scenarios. It read every hunk that removes a line, and every
 existing function that only gained lines, such as an expected-failure mark. It did not read the new tests, except as successors. No goal changed.
 
 ## Weaker, and restored
