@@ -155,6 +155,14 @@ class _Claimant:
             if failed_at >= min_time and not (key in clients and clients[key].has_delivered)
         }
 
+    def count_retained_failures(self, receiver: "_Claimant") -> int:
+        """Count the reinvited failed clients that `receiver` cannot take. They replace no working client."""
+        return sum(
+            not (client.has_delivered or receiver.can_use(client.report))
+            for key in self.failure_times.keys() - self.silent_ids
+            if (client := self.job.clients.get(key))
+        )
+
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [item for item in self.job.clients.values() if now <= min(item.present_until, item.task_end)]
 
@@ -324,7 +332,10 @@ class ClientAllocator:
         for claimant in claimants:
             if chosen is not None:
                 claimant.spare_times.pop(client_id, None)
-            elif claimant.client_count >= claimant.demand.cohort_size:
+            elif (
+                claimant.client_count >= claimant.demand.cohort_size
+                and client_id not in claimant.failure_times
+            ):
                 claimant.record_spare_client(client_id, now)
         return chosen
 
@@ -396,7 +407,10 @@ class ClientAllocator:
                 if is_untried and is_useful and donor.can_use(replacement.report):
                     moves.append(_Move(donor, clients.pop(), replacement))
                     break
-        counts = {job_id: donor.supply_count for job_id, donor in donors.items()}
+        counts = {
+            job_id: donor.supply_count - donor.count_retained_failures(receiver)
+            for job_id, donor in donors.items()
+        }
         for count in range(receiver.client_count + len(moves) + 1, receiver.demand.cohort_size + 1):
             has_hysteresis = count > receiver.demand.min_count
             ranks = [
