@@ -277,3 +277,25 @@ async def test_command_reaches_the_leader_and_refuses_other_directories(deployme
         await deployment.run_command("merge", str(deployment.coordinator / "data"))
     with pytest.raises(NotFoundError):
         await deployment.run_command("merge", str(tmp_path / "absent"))
+
+
+@pytest.mark.xfail(strict=True, raises=IntegrityError, reason="the merge needs the whole audit log")
+async def test_merge_adds_the_costs_of_a_directory_with_a_damaged_audit_segment(tmp_path, caplog):
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        await spend_budgets(former)
+        for index in range(80):
+            await former.add_revocation(f"subject:other-{index}")
+        await former.end_job()
+        expected_costs = await former.leader.get_costs(api.CostRequest("job"))
+        audit_log = former.leader.store.state.audit_log
+        save_history(former, tmp_path)
+    BlobStore(tmp_path / "blobs").get_path(audit_log.head).write_bytes(b"damaged")
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        await merge_history(holders, tmp_path)
+        assert await holders.leader.get_costs(api.CostRequest("job")) == expected_costs
+        targets = {
+            name
+            for entry in (await holders.leader.store.read_audit_page(0)).entries
+            for name in (entry.target, *entry.targets)
+        }
+    assert "subject:other-79" in targets and f"only the last {len(audit_log.tail)} entries" in caplog.text

@@ -30,3 +30,20 @@ async def test_shortage_needs_three_starved_rounds(monkeypatch, rounds, is_short
             times.wall, times.cpu = times.wall + wall_seconds, times.cpu + cpu_seconds
     expected = "it got 10% of one core, and took 2.0 s to unmask a round" if is_shortage else None
     assert watch.find_shortage() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only later rounds end a shortage")
+@pytest.mark.parametrize(("period_seconds", "max_age_seconds"), [(3.0, 30.0), (160.0, 480.0)])
+async def test_shortage_ends_when_no_round_follows(monkeypatch, period_seconds, max_age_seconds):
+    times = SimpleNamespace(wall=0.0)
+    clocks = SimpleNamespace(monotonic=lambda: times.wall, process_time=lambda: 0.0)
+    monkeypatch.setattr(processor_watch, "time", clocks)
+    watch = processor_watch.ProcessorWatch()
+    for number in range(4):
+        times.wall += period_seconds - 2.0 + 86_400.0 * (number == 1)
+        with watch.measure_sums(number):
+            times.wall += 2.0
+    times.wall += max_age_seconds - 1.0
+    assert watch.find_shortage() is not None
+    times.wall += 2.0
+    assert watch.find_shortage() is None
