@@ -32,7 +32,6 @@ async def test_shortage_needs_three_starved_rounds(monkeypatch, rounds, is_short
     assert watch.find_shortage() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only later rounds end a shortage")
 @pytest.mark.parametrize(("period_seconds", "max_age_seconds"), [(3.0, 30.0), (160.0, 480.0)])
 async def test_shortage_ends_when_no_round_follows(monkeypatch, period_seconds, max_age_seconds):
     times = SimpleNamespace(wall=0.0)

@@ -5,6 +5,8 @@ and a thread that waits for a lock or for the executor does not lower it, becaus
 """
 
 import contextlib
+import itertools
+import statistics
 import time
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
@@ -15,12 +17,14 @@ MIN_CORE_SHARE = 0.25
 _ROUND_COUNT = 3
 """A pause of the process delays fewer consecutive rounds."""
 _MIN_WALL_SECONDS = 0.25
+_MIN_EXPIRY_SECONDS = 30.0
 
 
 @dataclass
 class _RoundTimes:
     wall_seconds: float = 0.0
     cpu_seconds: float = 0.0
+    end_time: float = 0.0
 
     @property
     def is_starved(self) -> bool:
@@ -51,6 +55,7 @@ class ProcessorWatch:
             times = self._rounds.setdefault(round_key, _RoundTimes())
             times.wall_seconds += wall_time - self._wall_time
             times.cpu_seconds += cpu_time - self._cpu_time
+            times.end_time = wall_time
             self._wall_time, self._cpu_time = wall_time, cpu_time
             self._rounds = dict(list(self._rounds.items())[-_ROUND_COUNT - 1 :])
             self._changed.notify()
@@ -59,6 +64,10 @@ class ProcessorWatch:
         """Describe the shortage of the latest complete rounds. The last round may still be measured."""
         rounds = list(self._rounds.values())[:-1]
         if len(rounds) < _ROUND_COUNT or not all(times.is_starved for times in rounds):
+            return None
+        end_times = sorted(times.end_time for times in self._rounds.values())
+        period_seconds = statistics.median(end - start for start, end in itertools.pairwise(end_times))
+        if time.monotonic() > end_times[-1] + max(_ROUND_COUNT * period_seconds, _MIN_EXPIRY_SECONDS):
             return None
         wall_seconds = sum(times.wall_seconds for times in rounds)
         share = sum(times.cpu_seconds for times in rounds) / wall_seconds

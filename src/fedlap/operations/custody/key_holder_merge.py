@@ -99,7 +99,11 @@ async def merge_history(
     await client.send_revocations(revocations)
     if registry_directory is not None:
         record_revocation(registry_directory, *revocations)
-    audit_log = await LogLoader(blobs.read_blob).load_log(state.audit_log, AuditEntry)
+    try:
+        audit_log = tuple(await LogLoader(blobs.read_blob).load_log(state.audit_log, AuditEntry))
+    except (IntegrityError, NotFoundError) as error:  # The costs may have no other copy.
+        audit_log = state.audit_log.tail
+        logger.warning("merging only the last %d entries of the audit log: %s", len(audit_log), error)
     start = 0
     while (page := create_page(audit_log, stored_revocations, start)).entries:
         await client.merge_audit_page(page)
