@@ -341,6 +341,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [D5: a lost aggregator kept its updates, and could compute another](r6-D5-lost-aggregator.md)
 - [D5: a merge kept the key of a job without noise that the other history had run further](r6-D5-merge-keeps-key.md)
 - [D5: mask seeds stayed on a key holder's disk after an upgrade](r6-D5-stray-mask-seeds.md)
+- [D6: a few huge values passed the range check of a private job (K13)](r6-D6-unsampled-values.md)
 - [E1: two jobs were admitted on one budget](r6-E1-one-budget-for-two-jobs.md)
 - [E2: `budget show` was wrong, and affordable jobs were refused](r6-E2-budget-show.md)
 - [E3: a plan took missing data for none](r6-E3-missing-data-in-plans.md)
@@ -379,42 +380,54 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [H1: printed steps omitted the issuer, and `upgrade --check` the cancellation of jobs](r6-H1-steps-omit-issuer.md)
 - [H2, H7, H8: the funnel showed departed clients as counted, and blamed clients for an outage](r6-H2-funnel.md)
 - [H2: a slow first measurement lengthens every round of a private job (K35, open)](r6-H2-slow-first-measurement.md)
-- [H2: a key holders' leader that is short of processor time keeps its role (K24, open)](r6-H2-slow-key-holder.md)
+- [H2: a key holders' leader that is short of processor time kept its role (K24)](r6-H2-slow-key-holder.md)
+- [H3: the documents contradicted each other or the brief](r6-H3-contradictions.md)
 - [H4: a private job spent its budget on updates without work, with "No problems"](r6-H4-updates-without-work.md)
 - [H5: the dashboard showed budgets from before a submission](r6-H5-old-budgets.md)
 - [H6: the dashboard said "No problems" while a client's loss was NaN](r6-H6-diverged-minority.md)
 - [H9: one missed evaluation turned "Yes" into "No clear change"](r6-H9-missed-evaluation.md)
 - [H9: a job cancelled after 76 s took "0 s", and a fault in the last download was "Not measured"](r6-H9-times-and-reservations.md)
 - [K2: a single key holder confirmed a revocation that only its disk had](r6-K2-single-key-holder-revocation.md)
-- [K4: `key-holder merge` counts two equal branches of release 0.3.0 once](r6-K4-equal-branches.md)
+- [K4: `key-holder merge` counted two equal branches of release 0.3.0 once](r6-K4-equal-branches.md)
+- [K6: `job status` overstated the steps of an uneven fleet](r6-K6-expected-steps.md)
+- [K7: a trained chat becomes held out (partly fixed, with K8 open)](r6-K7-trained-chat-held-out.md)
 - [K9: `cluster status` asked key holders for an aggregator, and called a refusing node silent](r6-K9-status-wording.md)
 - [K10: a refused `eval --federated` showed only a job file's syntax](r6-K10-period-hint.md)
 - [K14: one forger decides a small masked job's self-pause (open)](r6-K14-forged-self-pause.md)
 - [K17: a replaced machine stays admitted if a wrong clock gave it the later serial](r6-K17-later-serial.md)
 - [K19: an export without its provenance file passed as a pretrained model](r6-K19-export-without-provenance.md)
-- [K26: an overloaded emulator worker's memory is unbounded (open)](r6-K26-worker-memory.md)
+- [K22, K23: a private job spent the budgets that its last rounds needed](r6-K22-last-rounds.md)
+- [K26: an overloaded emulator worker's memory was unbounded](r6-K26-worker-memory.md)
 - [K30: a job of few local steps diverged for all its rounds](r6-K30-few-local-steps.md)
+- [K49: the loss of a site's bandwidth cost up to more than a round](r6-K49-slow-site-round.md)
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
 - [new: a client that stopped during a PyTorch call ended with SIGABRT](r6-new-abort-at-exit.md)
 - [new: an application with the client on a daemon thread ended with SIGABRT](r6-new-background-client-aborts-exit.md)
 - [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
 - [New: cancelling the middle job of a chain admitted two jobs on one budget](r6-new-chain-releases-reservation.md)
+- [New: the issuer refused device chains that 0.5.0 had accepted](r6-new-chains-refused-after-upgrade.md)
 - [new: after a suspension, a client's charge showed whether it had chats](r6-new-charge-depends-on-load.md)
 - [new: a clock that was ahead once charges a job to later periods for good](r6-new-clock-jump-charges-later-periods.md)
 - [New: a continuation's export was refused although its file kept the gain](r6-new-continuation-export-refused.md)
 - [new: one flipped bit in a cache kept clients with short tasks from ever getting the model](r6-new-corrupt-cache-and-short-tasks.md)
 - [new: one flipped bit in issued_profile.json ended a client at every start](r6-new-corrupt-issued-profile.md)
+- [New: a damaged audit segment blocked the merge of a key holder's intact costs](r6-new-damaged-audit-log-blocks-merge.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [New: a certain majority of losses that are not finite did not pause a job with a withheld set](r6-new-diverged-majority-with-withheld-set.md)
-- [New: a coordinator that filled an empty disk does not rejoin after an expiry (open)](r6-new-empty-replica-keeps-expired-blobs.md)
+- [New: `verify` and `apply` of 0.5.0 refuse an intact export of this release](r6-new-earlier-verifier-refuses-export.md)
+- [New: after the restore of a 0.5.0 backup without jobs, a signed cumulative epsilon omitted a job without noise](r6-new-empty-record-hides-earlier-jobs.md)
+- [New: a coordinator that filled an empty disk did not rejoin after an expiry](r6-new-empty-replica-keeps-expired-blobs.md)
+- [New: with the engine in a private job, a background client delayed its application's exit by 30 s](r6-new-engine-discards-exit.md)
+- [New: the test of evictions depended on the order in which the aggregators started](r6-new-eviction-test-depends-on-start-order.md)
 - [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
 - [new: the signing certificate expired without an alert, and exports then failed `verify`](r6-new-expired-signing-certificate.md)
 - [New: an expiry deleted the evidence for the cumulative epsilon](r6-new-expiry-deletes-evidence.md)
 - [new: with full disks, an export failed and left the cluster without a leader](r6-new-export-from-full-disks.md)
 - [new: a GGUF export failed with the error of an earlier export's rebuild](r6-new-export-gets-earlier-rebuild-error.md)
 - [An export under `flock DIRECTORY` hung](r6-new-export-hangs-under-flock.md)
-- [New: an accepted GGUF export can keep less of the gain than it states (open)](r6-new-export-overstates-gain.md)
+- [New: an accepted GGUF export kept less of the gain than it stated](r6-new-export-overstates-gain.md)
 - [New: an export, loaded with `from_pretrained`, tokenised every prompt unlike its job](r6-new-export-tokenises-unlike-its-job.md)
+- [New: an urgent job gave working clients away, because its failed ones counted as a surplus](r6-new-failed-clients-count-as-surplus.md)
 - [New: the disk error of an abandoned prefetch blocked a readmission](r6-new-failed-prefetch-blocks-readmission.md)
 - [new: a failed `issuer revoke` hid a lost revocation of 0.5.0](r6-new-failed-revocation-hid-a-loss.md)
 - [`clients_failing` divided by the whole fleet](r6-new-failing-share.md)
@@ -425,30 +438,49 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
 - [new: another `--id-field` readmitted a device that `revoked.txt` did not list](r6-new-id-field-change.md)
 - [New: a partition in partial_faults.toml never fired](r6-new-inert-partition.md)
+- [New: the gain's 95% interval was too narrow for a few clients with uneven chats](r6-new-interval-of-uneven-chats.md)
+- [new: an issuer's fast clock ended every client, or shrank a job's plan, and no status said so](r6-new-issuer-clock.md)
 - [new: the JavaScript client erased a charge at a change of job](r6-new-javascript-ledger-copies.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
+- [New: one flipped bit in a job's history blocked every backup, and every job after a restart](r6-new-lost-index-blob.md)
 - [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
 - [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
 - [new: after the move to a new cluster, its own operator.toml was revoked](r6-new-move-refused-the-operator.md)
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
 - [new: the printed step for the other party refused a file of MAC addresses](r6-new-other-party-file.md)
 - [A partial restore replaced an intact replica or backup](r6-new-partial-restore-deletes-intact-copy.md)
-- [new: a change of job after a restart deletes a partial base download (open)](r6-new-paused-job-loses-partial-base.md)
+- [new: a change of job after a restart deleted a partial base download](r6-new-paused-job-loses-partial-base.md)
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
+- [New: a job of format 6 was planned on the budgets of clients that cannot read it](r6-new-plan-counts-clients-of-another-format.md)
+- [new: one slow step changed a private client's schedule](r6-new-probe-shows-overdue-call.md)
+- [New: a background client with PyTorch still aborted its application at the exit](r6-new-pytorch-destructors-abort-exit.md)
 - [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
 - [new: the rebuild of a GGUF export filled the leader's disk and memory](r6-new-rebuild-in-the-leader.md)
-- [New: a job is starved beside another if some clients fail only in it (open)](r6-new-refused-updates-starve-job.md)
+- [New: a recovery waited for a silent source's timeout on every blob](r6-new-recovery-keeps-asking-silent-source.md)
+- [New, open: a replica that is slower than the commits does not rejoin](r6-new-recovery-slower-than-commits.md)
+- [New: a job whose range checks were refused kept every client](r6-new-refused-checks-starve-jobs.md)
+- [New: a job was starved beside another if some clients failed only in it](r6-new-refused-updates-starve-job.md)
 - [New: a rehearsal omitted the clients without chats of the job's periods](r6-new-rehearsal-inactive-clients.md)
 - [New: with clients of 0.5.0, version 1's gain was stated as a later version's](r6-new-repeated-difference-as-later-gain.md)
 - [new: one stale update caused two resyncs of its block](r6-new-repeated-resync.md)
 - [New: an idempotent `--from JOB` returned a continuation of an earlier version](r6-new-repetition-returns-earlier-version.md)
+- [New: a replacement never joined if one blob had no intact copy](r6-new-replacement-never-joins-with-lost-blob.md)
 - [New: after a restore, a signed export stated epsilon 8.2 where it was infinite](r6-new-restore-hides-plain-job.md)
 - [New: a paused job could not be resumed because of a job that awaited it](r6-new-resumption-refused-for-successor.md)
+- [new: devices that `key-holder revoke` had revoked counted as clients with a full budget](r6-new-revoked-subjects-counted.md)
 - [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
-- [New: `job status` does not name a key holder's lost cost ledger (open)](r6-new-status-omits-lost-ledger.md)
+- [New: `processor_starved` stayed in the status after the load and the job had ended](r6-new-shortage-never-ends.md)
+- [New: a single coordinator stopped renewing its own lease in the simulation](r6-new-single-coordinator-lease.md)
+- [New: status did not name the hung disk of a single coordinator or key holder](r6-new-single-replica-hides-hung-disk.md)
+- [New: a job lost its clients while its last upload still advanced](r6-new-slow-upload-taken-for-stall.md)
+- [New: `FedlapSpoolNearlyFull` was silent while one job's uploads were shed](r6-new-spool-alert-ignores-quotas.md)
+- [New: `job status` did not name a key holder's lost cost ledger](r6-new-status-omits-lost-ledger.md)
 - [new: a kept partial download filled the disk, and the next download started again](r6-new-suspended-body-fills-disk.md)
 - [New: the stated pause threshold was false for a job that was still learning](r6-new-threshold-of-a-learning-job.md)
 - [new: a seeded GGUF file on a disconnected file system ended the client](r6-new-unreachable-seed.md)
+- [New: a plain update could have more bits than `upload_bits`](r6-new-update-above-upload-bits.md)
+- [New: three messages omitted a cause or a step](r6-new-upgrade-messages.md)
+- [New: after the upgrade, an unchanged submission with its idempotency key was refused](r6-new-upgrade-refuses-repeated-submission.md)
 - [new: a blob of the wrong size showed whether a trainer hung](r6-new-wrong-size-shows-hang.md)
