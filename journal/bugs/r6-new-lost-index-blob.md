@@ -13,6 +13,8 @@ The same tester noted that after a partial restore, neither `job status` nor a l
 | A segment of `history` | The statistics up to it are dropped. An unended job is cancelled and can be continued, because a runner indexes them by round |
 | A segment of a service log, or the index of ended jobs | A backup saves the rest into a new directory, names the loss, and states no cumulative epsilon afterwards. The leader refuses and names the runbook: dropping revocations or jobs is the operator's decision |
 
+The last row's refusal is no known issue. It needs damage on every coordinator's disk, which is beyond the [fault model](../../docs/guarantees.md#fault-model), and the remedy there is a restore.
+
 The leader gives up nothing for a read error on its disk, which can be transient. `JobRecord.losses` keeps what a job lacks, and `job status`, backups and restores print it.
 
 **Failed attempts.** Encoding the decoded entries again gave other bytes, since `0` is read as `0.0` and an earlier release's entries lack fields. So a segment of structs keeps its bytes.

@@ -8,7 +8,8 @@
 
 **The lead.** A connection that delivered no byte did not keep a job in progress, before or after the fix. A job whose other clients hang keeps them until the slow upload ends, because only counts reach the leader, not the uploaders' ids.
 A modified client can lengthen that at will, with a byte per timeout or by starting again. A minimum rate would take a slow link for a stall.
+`test_a_job_with_hung_clients_gives_them_up_during_a_long_upload` is expected to fail at 2 kB/s, and passes on a fast link.
 
-**Tests.** The last three of `tests/deterministic/test_allocation.py`. At 1 kB/s no byte of the upload reached the aggregator, so the job gave up its clients, and the test does not use that rate.
+**Tests.** The last four of `tests/deterministic/test_allocation.py`. At 1 kB/s no byte of the upload reached the aggregator, so the job gave up its clients, and the test does not use that rate.
 
 **Cost.** A job whose client dies during an upload is blocked up to one timeout later. During a rolling upgrade, uploads at an aggregator of 0.5.0 count only when they are complete.

@@ -311,3 +311,23 @@ def test_a_job_with_hung_clients_gives_them_up_when_its_slow_upload_ends(client_
         assert cluster.checker.get_announced_version() == 3
 
     run_checked_simulation(run_schedule, parameter_count=2**18, coordinator_count=1)
+
+
+HAS_NO_UPLOADER_IDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="aggregators report no ids of the clients that are uploading"
+)
+
+
+@pytest.mark.parametrize("bytes_per_second", [math.inf, pytest.param(2000, marks=HAS_NO_UPLOADER_IDS)])
+def test_a_job_with_hung_clients_gives_them_up_during_a_long_upload(
+    bytes_per_second, client_faults, withdrawals
+):
+    async def run_schedule(cluster):
+        await start_competing_jobs(cluster)
+        client_faults.update({(0, JOB_ID): "hung_round", (1, JOB_ID): "hung_round"})
+        await cluster.wait_for_version(3)  # Its training began before the fault.
+        cluster.list_hosts("client")[3].uplink.set_rate(bytes_per_second)
+        assert await cluster.wait_until(lambda: withdrawals, 200)
+        await cluster.wait_for_version(1, 200, OTHER_ID)
+
+    run_checked_simulation(run_schedule, parameter_count=2**20, coordinator_count=1)
