@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedlap.client import events
 from fedlap.client.state import operations as ops
-from fedlap.protocol.device_messages import CheckInReply
+from fedlap.protocol.device_messages import CheckInReply, JobAnnouncement
 from tests.client.machine import Driver, create_chain
 from tests.client.test_concurrent_jobs import confirm_receipt, invite_client
 
@@ -41,8 +41,53 @@ def test_client_returns_to_its_job_and_exits_at_its_end(is_refused):
     assert driver.list_actions(ops.Exit) == [ops.Exit()]
 
 
-def test_client_exits_if_its_job_ends_without_it():
+DROPS_ENDED_JOB = pytest.mark.xfail(strict=True, reason="an ended inactive job is dropped")
+
+
+def require_final_request(driver):
+    assert not driver.list_actions(ops.Exit)
+    driver.wake()
+    request = driver.get_running(ops.SendCheckIn).request
+    assert (request.job_id, request.is_invited) == ("job", True)
+
+
+def install_final_version(driver):
+    require_final_request(driver)
+    driver.chain = create_chain(3)
+    driver.announce(3, is_finished=True, position=(9, 0))
+    if driver.list_running(ops.SendUpdate):
+        driver.count_update(1)
+    assert driver.list_actions(events.JobCompleted)[-1] == events.JobCompleted("job", 3)
+    assert driver.stored_job.installed_version == 3 and driver.list_actions(ops.Exit) == [ops.Exit()]
+
+
+@DROPS_ENDED_JOB
+@pytest.mark.parametrize("is_refused", [False, True])
+@pytest.mark.parametrize("next_job", [None, JobAnnouncement("next", "0" * 64, 0, "0" * 64)])
+def test_client_installs_the_final_version_if_its_job_ends_without_it(is_refused, next_job):
+    driver = start_borrowed_client(is_refused)
+    driver.wake()
+    driver.end(ops.SendCheckIn, CheckInReply(next_job is not None, job=next_job))
+    install_final_version(driver)
+
+
+@DROPS_ENDED_JOB
+def test_client_installs_the_final_version_of_a_job_that_ended_during_another():
+    driver = Driver(create_chain(0), stop_after_job=True).start()
+    driver.announce(0, {1: None})
+    driver.train_round()
+    confirm_receipt(driver)
+    invite_client(driver, create_chain(0, job_id="second"))
+    driver.announce(0, position=(9, 0), open_job_ids=("second",))
+    driver.announce(0, is_finished=True, position=(9, 0))
+    install_final_version(driver)
+
+
+@DROPS_ENDED_JOB
+def test_client_fails_if_the_final_version_of_its_job_is_unavailable():
     driver = start_borrowed_client(is_refused=False)
     driver.wake()
     driver.uninvite()
-    assert driver.list_actions(ops.Exit) == [ops.Exit()]
+    require_final_request(driver)
+    driver.uninvite()
+    assert ["final version of job job" in str(item.error) for item in driver.list_actions(ops.Exit)] == [True]

@@ -225,3 +225,18 @@ def test_opening_that_stops_being_common_holds_out_no_trained_reply(tmp_path):
     assert held_out == old_held_out | new_held_out and old_held_out and new_held_out
     chats = select_held_out_chats(read_chats(tmp_path / "chats"))
     assert {chat.messages[index]["content"] for chat in chats for index in chat.reply_indexes} == held_out
+
+
+@pytest.mark.xfail(strict=True, reason="four continuations are trained, but only five are excluded")
+@pytest.mark.parametrize("chat_count", [4, 40])
+def test_opening_with_four_continuations_holds_out_no_trained_reply(tmp_path, chat_count):
+    def split_chats(chats):
+        records = [{"messages": create_messages(*chat)} for chat in chats]
+        return split_replies(create_dataset(write_records(tmp_path / "chats", records), max_length=256))
+
+    opening = next(item for index in range(100) if not split_chats([item := ("Hi", f"Hello {index}")])[0])
+    old_chats = [(*opening, "?", f"topic {index % 4}", "?", f"old {index}") for index in range(chat_count)]
+    trained, _ = split_chats(old_chats)
+    _, held_out = split_chats(old_chats + [(f"q{index}", f"new {index}") for index in range(50)])
+
+    assert trained and held_out and not trained & held_out
