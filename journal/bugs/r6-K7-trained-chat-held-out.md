@@ -4,16 +4,18 @@
 
 **Cause.** If a held-out opening begins most of a client's chats, the second exchange decides. When the application changed its opening, and the new chats became the majority, all old chats were held out again. In the test 90 of them had been trained, and outnumbered the real held-out chats.
 
-**Fix.** An opening with more than four continuations may have been common before. Without the majority, its chats that would then have been trained are neither trained nor evaluated. No chat is newly held out or newly trained, so an upgrade is safe, and the choice still needs no stored state.
-The first design also excluded openings with exactly four continuations, which `test_no_reply_is_both_trained_and_held_out` requires to be used.
+**Fix.** An opening with at least four continuations may have been common before. Without the majority, its chats that would then have been trained are neither trained nor evaluated. No chat is newly held out or newly trained, so an upgrade is safe, and the choice still needs no stored state.
 
-**Test.** `test_opening_that_stops_being_common_holds_out_no_trained_reply`, for the client and for `eval --held-out`.
+The first fix excluded only from five continuations, while four suffice for training. A model tester had about 170 trained chats evaluated, and a worse model called better (`four_continuations_evaluate_trained_chats`, which now passes). One condition now decides both.
+`test_no_reply_is_both_trained_and_held_out` had required four chats with one opening to be evaluated, which contradicts their training as a majority. That case now permits unused chats with a held-out opening, and a new case with three chats keeps the old assertion.
+
+**Test.** `test_opening_that_stops_being_common_holds_out_no_trained_reply`, for the client and for `eval --held-out`, and `test_opening_with_four_continuations_holds_out_no_trained_reply`.
 
 **Cost.** A frequent opening that never had the majority gives nine in ten fewer evaluated chats. They were not trained before either.
 
 ## What stays open
 
-Up to four trained chats become held out once the others with their opening are deleted. So can a chat whose first exchange is rewritten. If all chats share a *trained* opening, none is held out (K8).
+Trained chats become held out once deletions leave their opening at most three continuations. So can a chat whose first exchange is rewritten. If all chats share a *trained* opening, none is held out (K8).
 
 | Design | Why it fails |
 |---|---|

@@ -75,7 +75,7 @@ EDITS = {
 
 
 @pytest.mark.parametrize("edit", EDITS)
-@pytest.mark.parametrize("opening_count", [25, 100], ids=["shared openings", "distinct openings"])
+@pytest.mark.parametrize("opening_count", [25, 34, 100], ids=["frequent", "shared", "distinct"])
 @pytest.mark.parametrize("greeting", [[], [{"role": "assistant", "content": "Hi"}]], ids=["", "greeting"])
 @pytest.mark.parametrize("is_wiped", [False, True])
 def test_no_reply_is_both_trained_and_held_out(tmp_path, edit, opening_count, greeting, is_wiped):
@@ -89,7 +89,11 @@ def test_no_reply_is_both_trained_and_held_out(tmp_path, edit, opening_count, gr
         trained, held_out = trained | replies[0], held_out | replies[1]
 
     assert held_out and not trained & held_out
-    assert trained | held_out >= {f"r{index}" for index in range(100)}
+    # Four chats with one held-out opening are trained if they are the majority, so they may be unused.
+    unused_indexes = [index for index in range(100) if f"r{index}" not in trained | held_out]
+    assert not unused_indexes or opening_count == 25
+    for index in unused_indexes:
+        assert create_dataset(write_records(path, [records[index]]), max_length=256).count_examples() == 0
 
 
 def test_unicode_normal_form_does_not_change_which_chats_are_held_out(tmp_path):
@@ -227,7 +231,6 @@ def test_opening_that_stops_being_common_holds_out_no_trained_reply(tmp_path):
     assert {chat.messages[index]["content"] for chat in chats for index in chat.reply_indexes} == held_out
 
 
-@pytest.mark.xfail(strict=True, reason="four continuations are trained, but only five are excluded")
 @pytest.mark.parametrize("chat_count", [4, 40])
 def test_opening_with_four_continuations_holds_out_no_trained_reply(tmp_path, chat_count):
     def split_chats(chats):

@@ -62,12 +62,12 @@ def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.int64]:
     """
     openings, is_held_out = keys // _KEY_BASE, keys != 0
     values, continuation_counts = np.unique(np.unique(keys) // _KEY_BASE, return_counts=True)
-    continuation_counts = continuation_counts[np.searchsorted(values, openings)]
+    is_frequent = continuation_counts[np.searchsorted(values, openings)] >= _MIN_COMMON_COUNT
     is_common = openings == np.median(openings if keys.size else 0)
-    is_common &= (2 * is_common.sum() > keys.size) & (continuation_counts >= _MIN_COMMON_COUNT)
+    is_common &= (2 * is_common.sum() > keys.size) & is_frequent
     is_second_held_out = is_held_out & (keys % _KEY_BASE % HELD_OUT_INTERVAL == 0)
     numbers = np.select(
-        [is_common, continuation_counts > _MIN_COMMON_COUNT],
+        [is_common, is_frequent],
         [2 * is_second_held_out, np.where(is_second_held_out, 2, _UNUSED_CHAT)],
         is_held_out,
     )
