@@ -104,6 +104,18 @@ export class Client extends EventEmitter {
     );
   }
 
+  /** Return whether no job needs the client any more. */
+  #isReleased() {
+    return !this.#reply.is_invited && !this.#hasOpenJob(null) && (this.#job?.isCompleted || !this.#reply.job);
+  }
+
+  /** Return a trained job whose final version is yet to be installed, unless the service has withheld it. */
+  #findEndedJob() {
+    return [...this.#jobs.values()].findLast(
+      (job) => !job.isOpen && job.trainedRounds.size && !(job.isDeclined || job.isCompleted || job.lacksFinalVersion),
+    );
+  }
+
   /** Take part until a job finishes and none that it has trained is open. Return the final manifest of that job. */
   async runJob() {
     try {
@@ -143,6 +155,8 @@ export class Client extends EventEmitter {
   }
 
   async #checkIn() {
+    const endedJob = this.#isReleased() && this.#findEndedJob();
+    if (endedJob) [this.#job, this.#reply] = [endedJob, { ...this.#reply, job: null, assignments: [] }];
     const request = this.#createCheckIn();
     let reply;
     try {
@@ -180,6 +194,9 @@ export class Client extends EventEmitter {
     if (reply.message) throw new Error(reply.message);
     for (const job of this.#jobs.values()) {
       job.isOpen = Boolean(reply.open_job_ids?.includes(job.id));
+      if (request.is_invited && request.job_id === job.id) {
+        job.lacksFinalVersion = !job.isOpen && reply.job?.job_id !== job.id;
+      }
       if (!job.isOpen && job !== this.#job) job.model.discardRevisions();
     }
     const isDeferred = request.budget && (reply.is_invited || reply.is_refusal_deferred);
@@ -305,9 +322,7 @@ export class Client extends EventEmitter {
       }
       if (reply.job.is_finished) [job.isCompleted, this.#finalManifest] = [true, job.chain.manifests.at(-1)];
     }
-    if (this.#finalManifest && !reply.is_invited && !this.#hasOpenJob(null)) {
-      if (job?.isCompleted || !reply.job) return this.#finalManifest;
-    }
+    if (this.#finalManifest && this.#isReleased() && !this.#findEndedJob()) return this.#finalManifest;
     await once(this, "reply");
   }
 

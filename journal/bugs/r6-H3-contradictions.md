@@ -28,3 +28,7 @@
 **Tests.** `test_stop_after_job_installs_the_final_version_of_a_job_that_ended_without_it`, and one in `jobs.test.mjs`. With real servers, 2 clients a round and 10 with the option, all 10 installed version 40 and exited.
 
 **Cost.** Each such client downloads the final version, and ignores one invitation to another job. Clients without the option are unaffected.
+
+**After another job.** A model tester's evaluation borrowed the clients, and half of them exited with 0 and an old version (`evaluation_hides_trained_jobs_end`, which now passes). The client had dropped its inactive job at that job's end.
+It now keeps each job that it has trained, and reopens an ended one when the exit is due. If the service has no final version for it, the client exits with an error. The JavaScript client had the same bug, and in that case returns the other job's manifest.
+`test_client_exits_if_its_job_ends_without_it` asserted the bug. Three tests in `test_stop_after_job.py` replace it, and `jobs.test.mjs` has two.

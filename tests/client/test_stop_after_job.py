@@ -41,9 +41,6 @@ def test_client_returns_to_its_job_and_exits_at_its_end(is_refused):
     assert driver.list_actions(ops.Exit) == [ops.Exit()]
 
 
-DROPS_ENDED_JOB = pytest.mark.xfail(strict=True, reason="an ended inactive job is dropped")
-
-
 def require_final_request(driver):
     assert not driver.list_actions(ops.Exit)
     driver.wake()
@@ -61,17 +58,16 @@ def install_final_version(driver):
     assert driver.stored_job.installed_version == 3 and driver.list_actions(ops.Exit) == [ops.Exit()]
 
 
-@DROPS_ENDED_JOB
 @pytest.mark.parametrize("is_refused", [False, True])
 @pytest.mark.parametrize("next_job", [None, JobAnnouncement("next", "0" * 64, 0, "0" * 64)])
 def test_client_installs_the_final_version_if_its_job_ends_without_it(is_refused, next_job):
     driver = start_borrowed_client(is_refused)
+    driver.chain = create_chain(3)
     driver.wake()
     driver.end(ops.SendCheckIn, CheckInReply(next_job is not None, job=next_job))
     install_final_version(driver)
 
 
-@DROPS_ENDED_JOB
 def test_client_installs_the_final_version_of_a_job_that_ended_during_another():
     driver = Driver(create_chain(0), stop_after_job=True).start()
     driver.announce(0, {1: None})
@@ -83,7 +79,6 @@ def test_client_installs_the_final_version_of_a_job_that_ended_during_another():
     install_final_version(driver)
 
 
-@DROPS_ENDED_JOB
 def test_client_fails_if_the_final_version_of_its_job_is_unavailable():
     driver = start_borrowed_client(is_refused=False)
     driver.wake()

@@ -189,6 +189,23 @@ test("a client whose job has ended without it asks for the final version", OPTIO
   await service.waitUntil(() => service.outcome === "finished job");
 });
 
+for (const isAvailable of [true, false]) {
+  const name = `a client asks for the final version of a job that ended during another (available: ${isAvailable})`;
+  test(name, OPTIONS, async (context) => {
+    const [job, otherJob] = [createJob("job"), createJob("other")];
+    const service = new Service(context, job, otherJob);
+    await trainRound(service, job, 1, 3);
+    await trainRound(service, otherJob, 0, 1);
+    await service.announce(otherJob, ROUND_COUNT, [], { isFinished: true });
+    await service.waitUntil(() => service.events.includes(`install ${ROUND_COUNT}`));
+    await service.announce(null, 0, [], { open_job_ids: [] });
+    const fields = { isFinished: isAvailable, open_job_ids: [] };
+    const request = await service.announce(isAvailable ? job : null, ROUND_COUNT, [], fields);
+    assert.deepEqual([request.job_id, request.is_invited], ["job", true]);
+    await service.waitUntil(() => service.outcome === `finished ${isAvailable ? "job" : "other"}`);
+  });
+}
+
 for (const lines of ['budget_period = "month"\nbudget_start = 2027-01-01', "future_limit = 1", "max_epsilon = 2 # limit"]) {
   test(`a renewed enrolment with ${JSON.stringify(lines)} forbids a plain job`, OPTIONS, () => {
     const path = `${mkdtempSync("client-")}/enrolment.toml`;

@@ -15,7 +15,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from fedlap.client import events
-from fedlap.client.interfaces import ClientRecord, Download, PrivacyLedger, StoredJob
+from fedlap.client.interfaces import ClientRecord, Download, InactiveJob, PrivacyLedger, StoredJob
 from fedlap.client.state import operations as ops
 from fedlap.client.state.check_ins import CheckIns, is_other_cluster
 from fedlap.client.state.idle_schedule import IdleSchedule
@@ -226,7 +226,8 @@ class ClientMachine:
             self._postpone_idle_check_in(ended, snapshot)
             return
         self._idle_schedule.record_reply(reply, snapshot.unix_time)
-        self._inactive_jobs.retain_jobs(reply.open_job_ids)
+        awaited_ids = (item.job_id for item in self._list_awaited_jobs())
+        self._inactive_jobs.retain_jobs({*reply.open_job_ids, *awaited_ids})
         if is_other_cluster(reply.position, position):
             # Its jobs may have the stored job's id, or even its descriptor.
             self._enter_phase("awaiting_invitation")
@@ -272,7 +273,9 @@ class ClientMachine:
                 if (stored_job := ended.get_result()) is not None:
                     job, reply = self._open_job(stored_job, snapshot), self._check_ins.reply
                     self._descriptor_backoff.reset()
-                    if reply.job is not None and reply.job.latest_version < job.verified_version:
+                    if digest == self._ending_digest:
+                        self._leave(snapshot, _MIN_SLEEP_SECONDS)
+                    elif reply.job is not None and reply.job.latest_version < job.verified_version:
                         # The reply's order was checked against the previous job.
                         self._enter_phase("awaiting_invitation")
                     else:
@@ -318,6 +321,8 @@ class ClientMachine:
             self._check_ins.reply = replace(reply, is_invited=False, job=None, assignments=())
             self._leave(snapshot, _MIN_SLEEP_SECONDS)
         elif digest is not None and not is_current_job:
+            if self._ending_digest is None and self._reopen_ended_job():
+                return
             self._move_deadline = min(self._move_deadline, delivery_deadline)
             if (
                 job
@@ -374,7 +379,26 @@ class ClientMachine:
         return self._stop_after_job and not any(
             item.declined_unix_time is None and (item.contributed_rounds or is_evaluation)
             for item in self._inactive_jobs.jobs
+            if item.job_id in self._check_ins.reply.open_job_ids
         )
+
+    def _list_awaited_jobs(self) -> list[InactiveJob]:
+        """Return the inactive jobs whose final version stop_after_job installs before the exit."""
+        jobs = self._inactive_jobs.jobs if self._stop_after_job else ()
+        return [item for item in jobs if item.contributed_rounds and item.declined_unix_time is None]
+
+    def _reopen_ended_job(self) -> bool:
+        """If the exit is due, first open an awaited job to request its final version. Return whether so."""
+        if self._exit is None or not self._should_stop() or not (jobs := self._list_awaited_jobs()):
+            return False
+        if self.job is not None:
+            self.job.compute.example_count = None
+        # The installation of the final version replaces this error.
+        self._exit = ops.Exit(ConflictError(f"the final version of job {jobs[0].job_id} is unavailable"))
+        self._ending_digest = jobs[0].descriptor_digest
+        self._check_ins.reply = replace(self._check_ins.reply, is_invited=False, job=None, assignments=())
+        self._enter_phase("opening", ops.OpenChain(self._ending_digest, self._has_foreign_job))
+        return True
 
     def _is_awaiting_end(self, job: JobState) -> bool:
         is_ending = job.chain.descriptor_digest == self._ending_digest and not job.privacy.violation
@@ -459,6 +483,8 @@ class ClientMachine:
                 self._exit = self._exit or ops.Exit(error if is_failure else None)
         elif job is not None and job.compute.example_count == 0:
             logger.warning("the trainer has no usable examples")
+        if self._reopen_ended_job():
+            return
         if self._should_stop() and self._exit is not None:
             self._actions.append(self._exit)
         self._disk_backoff.reset()
