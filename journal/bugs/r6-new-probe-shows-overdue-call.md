@@ -21,9 +21,16 @@ Five tests required a private schedule to follow the speed. They keep their asse
 `slowdown_is_followed_although_no_deadline_leaves_time_for_the_probe`, `second_attempt_after_a_slowdown_has_ended_is_in_time` and `device_whose_step_has_become_longer_than_a_round_trains_again`.
 The private case of the fourth, and `test_private_schedule_follows_a_slowdown_after_two_rounds`, are now expected to fail.
 
-**Cost.** Until a restart or a change of job loads the model again:
+**Cost.** Until a restart, or a job with another workload:
 
 - A device that has slowed down trains fewer tokens a round. If its shortest step outlasts a round, it sends zeros at the full cost, where it used to recover after two rounds.
 - A device that was slow during the load [keeps that pace](r6-H2-slow-first-measurement.md), whatever the factor, and may miss every deadline.
 
-**What remains.** A custom trainer's call that never returns also slows the measurement at the next job's load, which is part of [the device's load](../../docs/privacy.md#what-lies-outside-epsilon).
+## The next job
+
+**Found by** a model tester, with `abandoned_call_sets_next_jobs_pace`. A step of 12 s outlasted the unload, the next job was measured beside it, and all of that job's rounds took twice as long.
+
+**Fix.** A client reuses its first times for every private job with the same workload: the tensors' shapes and type, `kind`, `batch_size`, `max_length`, `local_steps` and `round_seconds`. It still makes the measuring calls, and never tests for a running call.
+`tests/client/test_reused_measurements.py` covers it, and the script passes.
+
+**What remains.** The first private job of another workload is measured beside such a call, and its times last until the restart. So is the encoding for other stripes or `upload_bits`, and the duration of each load. Waiting for the call would show it too, and another workload's times would empty the updates. A strict xfail shows it.

@@ -18,7 +18,6 @@ async def measure_next_round(client, trainer, **settings):
     return (await client.train_round()).seconds
 
 
-@pytest.mark.xfail(strict=True, reason="every load measures again")
 @pytest.mark.parametrize("settings", [{}, {"rounds": 3, "seed": 7, "learning_rate": 0.1}], ids=str)
 @use_virtual_clock
 async def test_next_private_job_keeps_the_pace_of_the_first(tmp_path, settings):

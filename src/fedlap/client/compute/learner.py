@@ -13,6 +13,7 @@ from typing import Any, Self, TypeVar
 
 from fedlap.client.compute.blocks import UNREPAIRABLE_ERRORS, TrainerBlocks
 from fedlap.client.compute.measurement import (
+    FirstMeasurements,
     assume_step_times,
     measure_encoding_seconds,
     measure_seconds,
@@ -57,6 +58,7 @@ class TrainerLearner:
         self._create_threads()
         self._job: JobDescriptor
         self._schedule: ScheduledCalls | None = None
+        self._first_measurements = FirstMeasurements()
         self._suspensions = SuspensionMonitor()
         """It runs only while a private job is loaded."""
         self._has_ended_schedule = False
@@ -191,6 +193,10 @@ class TrainerLearner:
             is_extensible=is_private and hasattr(trainer, "set_step_timeout"),
         )
         self._garbage_collection_seconds = timeit.timeit(gc.collect, timer=time.monotonic, number=1)
+        if is_private:
+            schedule, probe_seconds, self._garbage_collection_seconds = self._first_measurements.select_times(
+                self._job, schedule, probe_seconds, self._garbage_collection_seconds
+            )
         return ScheduledCalls(
             *(trainer, self._trainer_thread, schedule, measure_steps, probe_seconds, self._suspensions),
             is_private=is_private,

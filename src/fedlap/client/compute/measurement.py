@@ -5,17 +5,18 @@ import secrets
 import threading
 import time
 import timeit
-from collections.abc import Callable
-from dataclasses import astuple
+from collections.abc import Callable, Hashable
+from dataclasses import astuple, replace
 
 import numpy as np
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
-from fedlap.client.compute.schedule import add_margin
+from fedlap.client.compute.schedule import Schedule, add_margin
 from fedlap.client.trainer import ModelLoadError, StepTimes
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.layout import FROZEN_FILE_NAME
 
 # For a trainer without measure_steps. A step of 128 tokens takes about this long on one server core.
 _DEFAULT_SECONDS_PER_PARAMETER = 1e-8
@@ -51,9 +52,13 @@ def assume_step_times(job: JobDescriptor) -> StepTimes:
     return StepTimes(min(step_seconds, limit_seconds), min(longest_seconds, limit_seconds))
 
 
+def _find_largest_round(job: JobDescriptor) -> int:
+    return max(range(1, min(job.spec.rounds, len(job.layout.blocks)) + 1), key=job.count_parameters)
+
+
 def measure_encoding_seconds(job: JobDescriptor) -> float:
     """Encode a random update of the largest block at the largest width, and discard it."""
-    number = max(range(1, min(job.spec.rounds, len(job.layout.blocks)) + 1), key=job.count_parameters)
+    number = _find_largest_round(job)
     scheme, terms = create_scheme(job, "0" * 64), UpdateTerms(round=number, base_digest="0" * 64)
     metadata = UpdateMetadata(terms=terms, width=scheme.widths[0], step_count=1, weight=1)
     value_count = get_block_values(job, job.get_block(number)).count
@@ -61,6 +66,38 @@ def measure_encoding_seconds(job: JobDescriptor) -> float:
     return measure_seconds(
         lambda: scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(delta)
     )
+
+
+class FirstMeasurements:
+    """The first times of each workload. A later measurement may run beside an abandoned call on a chat."""
+
+    def __init__(self) -> None:
+        self._trainer_times: dict[Hashable, tuple[Schedule, float, float]] = {}
+        self._encoding_seconds: dict[Hashable, float] = {}
+
+    def select_times(
+        self, job: JobDescriptor, schedule: Schedule, probe_seconds: float, garbage_collection_seconds: float
+    ) -> tuple[Schedule, float, float]:
+        """Return the last three arguments as they were first measured for the workload of `job`."""
+        layout, spec = job.layout, job.spec
+        key = (
+            layout.dtype,
+            tuple(tuple(tensor.shape for tensor in block.tensors) for block in layout.blocks),
+            tuple(asset.size_bytes for asset in layout.assets if asset.file_name == FROZEN_FILE_NAME),
+            *(spec.kind, spec.batch_size, spec.max_length, spec.local_steps, spec.round_seconds),
+        )
+        first, probe_seconds, garbage_collection_seconds = self._trainer_times.setdefault(
+            key, (schedule, probe_seconds, garbage_collection_seconds)
+        )
+        encoding_key = (
+            key,
+            job.stripe_count,
+            spec.upload_bits,
+            job.count_parameters(_find_largest_round(job)),
+        )
+        encoding_seconds = self._encoding_seconds.setdefault(encoding_key, schedule.encoding_seconds)
+        schedule = replace(first, spec=spec, encoding_seconds=encoding_seconds)
+        return schedule, probe_seconds, garbage_collection_seconds
 
 
 def exceeds_margin(steps: StepTimes, reference: StepTimes, step_count: int) -> bool:
