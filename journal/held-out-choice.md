@@ -35,4 +35,4 @@ I expected that holding out single replies, each by its own hash, would be the g
 
 That bias of 0.03 to 0.12 nats is at least the self-pause's margin, and would affect every application. So whole chats stay, and only the harmful case has a rule:
 if a held-out opening begins most of a client's chats, with four different continuations, the second exchange decides. As a file grows, that only moves chats into training.
-The reverse rule, for a trained opening, would hold out chats that were already trained; such a job's status says that no check is possible. An opening that loses its majority [holds out no trained chat](bugs/r6-K7-trained-chat-held-out.md), until all but four of its chats are deleted.
+The reverse rule, for a trained opening, would hold out chats that were already trained; such a job's status says that no check is possible. An opening that loses its majority [holds out no trained chat](bugs/r6-K7-trained-chat-held-out.md), until deletions leave it fewer than four continuations.

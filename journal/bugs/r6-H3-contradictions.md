@@ -9,7 +9,7 @@
 | Z4 | Every request is safe to repeat, but a submission needs a key | A request carries its job's id. Only a new call, which chooses a new id, needs the key |
 | Z5 | A blob may be copied into a running node, or not | One file may. The known issue concerns a copy of a whole directory |
 | Z6 | Which jobs wait by themselves, and whether a paused job delays others | One list, in the page on shared fleets. A paused job delays no running job |
-| Z7 | A chat's side is the same on every device, or depends on the client's other chats | See K7 and K8 |
+| Z7 | A chat's side is the same on every device, or depends on the client's other chats | It depends on them only if a held-out opening has four continuations. The trainer's README has the three cases, and [K7](r6-K7-trained-chat-held-out.md) what stays open |
 | Z8 | An evaluation set can be below the minimum sum size | Its words sum all updates of the round, under the job's noise, and the operator does not know the set's members |
 | Z9 | A round without contributors | Only release 0.2.0 committed one. A rewrite had dropped that |
 | Z10 | `--stop-after-job` exits at the job's end, or only if it is invited then | **The code now keeps the stronger promise**, see below |

@@ -243,3 +243,22 @@ def test_opening_with_four_continuations_holds_out_no_trained_reply(tmp_path, ch
     _, held_out = split_chats(old_chats + [(f"q{index}", f"new {index}") for index in range(50)])
 
     assert trained and held_out and not trained & held_out
+
+
+_HAS_NO_HISTORY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="three continuations do not show that an opening was common"
+)
+
+
+@pytest.mark.parametrize("remaining_count", [pytest.param(3, marks=_HAS_NO_HISTORY), 4])
+def test_deletions_hold_out_no_trained_reply(tmp_path, remaining_count):
+    def split_chats(chats):
+        records = [{"messages": create_messages(*chat)} for chat in chats]
+        return split_replies(create_dataset(write_records(tmp_path / "chats", records), max_length=256))
+
+    opening = next(item for index in range(100) if not split_chats([item := ("Hi", f"Hello {index}")])[0])
+    chats = [(*opening, "?", f"old {index}") for index in range(20)]
+    trained, _ = split_chats(chats)
+    _, held_out = split_chats(chats[:remaining_count])
+
+    assert trained and not trained & held_out
