@@ -7,11 +7,13 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
+from fedlap.model.gguf import tokenizer
 from fedlap.model.gguf.exporter import GgufExporter
 from fedlap.operations.exports.kept_gain import MIN_KEPT_SHARE, write_checked_model
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chats.files import read_chats
 from fedlap.training.evaluation.models import compute_gguf_loss
+from tests.model.test_gguf_settings import remove_template
 from tests.support.checkpoints import create_checkpoint, write_chats
 from tests.support.gguf_files import write_gguf
 from tests.training.test_continuation_export import ContinuedJob
@@ -96,3 +98,26 @@ def test_chats_without_a_gain_give_no_share(job, tmp_path):
 
     with pytest.raises(InvalidInputError, match=r"gains -[\d.]+ nats over the base.*omit --data"):
         export_with_data(exporter, tmp_path / "tuned.gguf")
+
+
+@pytest.mark.xfail(strict=True, reason="the base is evaluated with ChatML")
+def test_base_without_a_template_is_evaluated_with_the_jobs(tmp_path, monkeypatch):
+    checkpoint = create_checkpoint(tmp_path / "source")
+    base_path = write_gguf(checkpoint, tmp_path / "base.gguf", change_writer=remove_template)
+    write_chats(tmp_path / "chats.jsonl", chats_per_client=60)
+    with monkeypatch.context() as patch:  # Release 0.5.0 had another default template.
+        patch.setattr(tokenizer, "_CHATML_TEMPLATE", "Transcript: " + tokenizer._CHATML_TEMPLATE)
+        job = ContinuedJob(base_path, tmp_path, learning_rate=0.001)
+    (job.asset_directory / base_path.name).symlink_to(base_path)
+    exporter = train_job(job, tmp_path, 2)
+    GgufExporter(job.chain, 0, job.store.get_path).write_file(tmp_path / "initial.gguf", None)
+    chats, losses = read_chats(tmp_path / "chats.jsonl"), []
+
+    def record_loss(path, max_length):
+        losses.append(compute_gguf_loss(chats, path, max_length))
+        return losses[-1]
+
+    write_checked_model(exporter, tmp_path / "tuned.gguf", "F32", record_loss)
+
+    assert losses[0] == compute_gguf_loss(chats, tmp_path / "initial.gguf", 64)
+    assert losses[0] != compute_gguf_loss(chats, base_path, 64)

@@ -5,11 +5,14 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
 from fedlap.client.trainer import StepTimes
+from fedlap.protocol.job import Comparison
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.chats.files import ChatFile
 from fedlap.training.step_meter import StepMeter
 from tests.support.checkpoints import create_checkpoint, create_messages
 from tests.support.imported_job import ImportedJob
@@ -105,3 +108,94 @@ def test_eval_reads_only_the_periods_of_the_job(tmp_path):
     assert evaluate_held_out(model, all_path, "--period", "2026-01") == evaluate_held_out(
         tmp_path / "model", write_months("first", "2026-01"), "--period", "2026-01"
     )
+
+
+def write_common_opening_chats(path):
+    """Write three chats in each of three months. All have one held-out opening, and all are trained."""
+
+    def create_records(reply, months):
+        return [
+            {"messages": create_messages("Hi", reply, "?", f"r{index}"), "created_at": f"2026-{month:02}-05"}
+            for index, month in enumerate(months)
+        ]
+
+    def is_held_out(records):
+        return ChatFile(write_records(path, records)).index["is_held_out"].any()
+
+    replies = (f"Hello {index}" for index in range(100))
+    reply = next(item for item in replies if is_held_out(create_records(item, [1])))
+    records = create_records(reply, [1, 2, 3] * 10)
+    numbers = ChatFile(write_records(path, records)).index["is_held_out"]
+    trained = [record for record, number in zip(records, numbers, strict=True) if number == 0]
+    by_month = [[item for item in trained if item["created_at"][6] == month][:3] for month in "123"]
+    assert not is_held_out([record for month_records in by_month for record in month_records])
+    return path
+
+
+@pytest.mark.xfail(strict=True, reason="only the evaluated periods decide whether an opening is common")
+@pytest.mark.parametrize("periods", [(), ("2026-01", "2026-02", "2026-03"), ("2026-01", "2026-02")])
+def test_eval_of_other_periods_than_the_jobs_uses_no_trained_reply(tmp_path, periods):
+    chat_path = write_common_opening_chats(tmp_path / "chats")
+    policy = PrivacyPolicy(min_sum_size=2, budget_period="month") if periods else None
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy, periods=periods)
+    model = job.export_version(0, tmp_path / "model")
+
+    arguments = ["eval", model, "--data", chat_path, "--held-out", "--samples", 0, "--period", "2026-03"]
+    result = CliRunner().invoke(app, list(map(str, arguments)))
+
+    assert "no held-out chat" in str(result.exception)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client reads no chat of another period")
+def test_client_evaluates_no_trained_chat_in_a_subset_of_the_trained_periods(tmp_path):
+    chat_file = ChatFile(write_common_opening_chats(tmp_path / "chats"))
+    chat_file.select_periods(("2026-03",))
+
+    assert not (chat_file.index["is_held_out"] > 0).any()
+
+
+def load_measured_trainer(job, directory, monkeypatch):
+    """Return a trainer whose step takes 1 s, with about 80 held-out chats of nearly 128 tokens."""
+    records = [{"messages": create_messages(f"{index:97}", "Done.")} for index in range(800)]
+    write_records(directory / "chats.jsonl", records)
+    trainer = load_trainer(job, directory)
+    monkeypatch.setattr(StepMeter, "measure_steps", lambda _: StepTimes(1.0, 2.0))
+    trainer.measure_steps()
+    return trainer
+
+
+_IGNORED_TIME = pytest.mark.xfail(strict=True, reason="the sample ignores round_seconds")
+
+
+@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
+@pytest.mark.parametrize(
+    ("round_seconds", "chat_count"),
+    [
+        (None, 22),
+        (600, 22),
+        pytest.param(12, 4, marks=_IGNORED_TIME),
+        pytest.param(1, 2, marks=_IGNORED_TIME),
+    ],
+)
+def test_sample_of_an_evaluation_job_fits_round_seconds(
+    tmp_path, monkeypatch, policy, round_seconds, chat_count
+):
+    settings = {"max_length": 512, "round_seconds": round_seconds, "local_steps": 80}
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy, **settings)
+    blocks = job.chain.manifests[0].blocks
+    comparison = Comparison(baseline="job@0", candidate="job@1", baseline_blocks=blocks, stripe_count=1)
+    job.descriptor = replace(job.descriptor, comparison=comparison)
+    trainer = load_measured_trainer(job, tmp_path, monkeypatch)
+
+    assert trainer.evaluate_held_out() > 0
+    assert len(trainer._held_out_examples) == chat_count
+
+
+@pytest.mark.xfail(strict=True, reason="load_model resets the sample size")
+def test_reload_of_the_model_keeps_the_sample_within_round_seconds(tmp_path, monkeypatch):
+    settings = {"max_length": 512, "round_seconds": 12, "clients_per_round": 4}
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, **settings)
+    job.load_trainer(trainer := load_measured_trainer(job, tmp_path, monkeypatch))
+
+    assert trainer.evaluate_held_out() > 0
+    assert len(trainer._held_out_examples) == 4

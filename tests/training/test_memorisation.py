@@ -17,6 +17,7 @@ from fedlap.training.update_rules import AdamPath
 from tests.support.checkpoints import create_checkpoint
 from tests.support.imported_job import ImportedJob
 from tests.training.test_crafted_templates import HELD_OUT_QUESTIONS, write_questions
+from tests.training.test_held_out import load_trainer
 
 HELD_OUT = HELD_OUT_QUESTIONS[0]
 
@@ -163,3 +164,20 @@ def test_read_error_only_restarts_the_guard(tmp_path, monkeypatch, caplog):
     ChatTrainer(write_questions(tmp_path / "chats.jsonl", "a"), history_path=tmp_path / "training.json")
 
     assert "guard starts again" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="the guard's evaluation refreshes the chats")
+def test_append_during_a_round_does_not_end_it_at_the_guards_evaluation(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    chat_path = write_questions(tmp_path / "chats.jsonl", *(f"PIN {index}" for index in range(10, 18)))
+    trainer, step_counts = load_trainer(job, tmp_path), []
+    for seed in range(6):
+        trainer.start_round(0, seed)
+        chat_path.write_text(chat_path.read_text() + "\n")
+        while trainer.train_step():
+            pass
+        evaluation_count = trainer._round.get_held_out_loss.cache_info().misses
+        step_counts.append(len(trainer._round.loss_sums))
+        trainer.finish_round()
+
+    assert evaluation_count == 1 and step_counts == [trainer.count_examples()] * 6
