@@ -100,7 +100,6 @@ def test_chats_without_a_gain_give_no_share(job, tmp_path):
         export_with_data(exporter, tmp_path / "tuned.gguf")
 
 
-@pytest.mark.xfail(strict=True, reason="the base is evaluated with ChatML")
 def test_base_without_a_template_is_evaluated_with_the_jobs(tmp_path, monkeypatch):
     checkpoint = create_checkpoint(tmp_path / "source")
     base_path = write_gguf(checkpoint, tmp_path / "base.gguf", change_writer=remove_template)

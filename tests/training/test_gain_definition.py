@@ -132,7 +132,6 @@ def write_common_opening_chats(path):
     return path
 
 
-@pytest.mark.xfail(strict=True, reason="only the evaluated periods decide whether an opening is common")
 @pytest.mark.parametrize("periods", [(), ("2026-01", "2026-02", "2026-03"), ("2026-01", "2026-02")])
 def test_eval_of_other_periods_than_the_jobs_uses_no_trained_reply(tmp_path, periods):
     chat_path = write_common_opening_chats(tmp_path / "chats")
@@ -164,19 +163,8 @@ def load_measured_trainer(job, directory, monkeypatch):
     return trainer
 
 
-_IGNORED_TIME = pytest.mark.xfail(strict=True, reason="the sample ignores round_seconds")
-
-
 @pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
-@pytest.mark.parametrize(
-    ("round_seconds", "chat_count"),
-    [
-        (None, 22),
-        (600, 22),
-        pytest.param(12, 4, marks=_IGNORED_TIME),
-        pytest.param(1, 2, marks=_IGNORED_TIME),
-    ],
-)
+@pytest.mark.parametrize(("round_seconds", "chat_count"), [(None, 22), (600, 22), (12, 4), (1, 2)])
 def test_sample_of_an_evaluation_job_fits_round_seconds(
     tmp_path, monkeypatch, policy, round_seconds, chat_count
 ):
@@ -191,7 +179,6 @@ def test_sample_of_an_evaluation_job_fits_round_seconds(
     assert len(trainer._held_out_examples) == chat_count
 
 
-@pytest.mark.xfail(strict=True, reason="load_model resets the sample size")
 def test_reload_of_the_model_keeps_the_sample_within_round_seconds(tmp_path, monkeypatch):
     settings = {"max_length": 512, "round_seconds": 12, "clients_per_round": 4}
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, **settings)

@@ -166,7 +166,6 @@ def test_read_error_only_restarts_the_guard(tmp_path, monkeypatch, caplog):
     assert "guard starts again" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="the guard's evaluation refreshes the chats")
 def test_append_during_a_round_does_not_end_it_at_the_guards_evaluation(tmp_path):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
     chat_path = write_questions(tmp_path / "chats.jsonl", *(f"PIN {index}" for index in range(10, 18)))

@@ -259,13 +259,13 @@ def evaluate_models(
     require_extra("train", "transformers")
     from fedlap.training.chats.dates import describe_creation_days
     from fedlap.training.chats.files import read_chats
-    from fedlap.training.chats.held_out import select_held_out_chats, select_period_chats
     from fedlap.training.evaluation.general_prompts import read_prompts
     from fedlap.training.evaluation.models import (
         choose_max_length,
         create_baseline,
         evaluate_model,
         list_job_specs,
+        select_evaluated_chats,
     )
 
     chats, prompt_texts = read_chats(data), read_prompts(prompts)
@@ -287,9 +287,10 @@ def evaluate_models(
             )
         paths = directories | files
         if held_out:  # The last model that a job has trained is the candidate, whose settings clients use.
-            for spec in list_job_specs(paths[model] for model in models)[-1:]:
+            specs = list_job_specs(paths[model] for model in models)
+            for spec in specs[-1:]:
                 periods, max_length = periods or list(spec.periods), max_length or spec.max_length
-            chats = select_held_out_chats(select_period_chats(chats, tuple(periods or ())))
+            chats = select_evaluated_chats(chats, tuple(periods or ()), specs)
         max_length = max_length or choose_max_length(paths.values())
         display.show_stage("Generating the baseline's replies")
         baseline_replies = create_baseline(directories[baseline], prompt_texts) if baseline else None

@@ -87,15 +87,19 @@ class ClientDataset:
         """Return up to `batch_size` examples; none once the round has seen every example."""
         return list(itertools.islice(self._examples, batch_size))
 
-    def draw_held_out_examples(self, token_count: int, seed: int) -> list[Example]:
+    def draw_held_out_examples(
+        self, token_count: int, seed: int, should_refresh: bool = True
+    ) -> list[Example]:
         """Return one window each of distinct held-out chats, of up to `token_count` + EXAMPLE_TOKENS tokens.
 
         They have at least `token_count`, unless the chats run out or the next window exceeds EXAMPLE_TOKENS.
         The mean of the windows' losses per target is an unbiased estimate of the chats' mean loss per target,
         for any `token_count`. For that, a window is drawn in proportion to its targets, and the first that
         does not fit ends the sample and is omitted: including it would favour long chats.
+        `should_refresh` must be False during a round.
         """
-        self.refresh_chats()
+        if should_refresh:
+            self.refresh_chats()
         rows, examples = self._index[self._index["is_held_out"] > 0], list[Example]()
         # All clients have the same `seed`, and their samples must be independent.
         generator = np.random.default_rng([seed, *rows["key"][:1].astype(np.uint64).tolist()])

@@ -41,16 +41,16 @@ logger = logging.getLogger(__name__)
 def count_sample_tokens(job: JobDescriptor, step_seconds: float | None = None) -> int:
     """Return the nominal tokens of an evaluation, whose two passes take as long as training them."""
     if job.comparison:
-        return count_round_tokens(job.spec) // 4
-    if job.guarantee:
-        return EXAMPLE_TOKENS
-    token_count = EXAMPLE_TOKENS * max(
-        math.ceil(_COHORT_SAMPLE_EXAMPLES / job.min_updates), _MIN_SAMPLE_EXAMPLES
-    )
+        token_count = count_round_tokens(job.spec) // 4
+    elif job.guarantee:
+        token_count = EXAMPLE_TOKENS
+    else:
+        example_count = max(math.ceil(_COHORT_SAMPLE_EXAMPLES / job.min_updates), _MIN_SAMPLE_EXAMPLES)
+        token_count = EXAMPLE_TOKENS * example_count
     if job.spec.round_seconds is None or not step_seconds:
         return token_count
     step_count = _MAX_SAMPLE_TIME_SHARE * job.spec.round_seconds / step_seconds
-    return max(min(token_count, int(step_count * count_step_tokens(job.spec))), EXAMPLE_TOKENS)
+    return min(token_count, max(int(step_count * count_step_tokens(job.spec)), EXAMPLE_TOKENS))
 
 
 @dataclass
@@ -119,14 +119,13 @@ class ChatTrainer:
         self._chat_file.skip_future_chats(job.guarantee is not None and not job.spec.periods)
         self._max_length, self._round_number = encoder.max_length, 1
         self._held_out_examples: list[Example] | None = None
-        self._sample_tokens = count_sample_tokens(job)
         self._step_deadline, self._slowdown_factor = math.inf, 1.0
         self.dataset = ClientDataset(self._chat_file, encoder)
         # Under a guarantee the operator sees the time of the load, so it encodes no chat.
         self._packed_tokens: float = count_packed_tokens(job, self.backend)
         # A chat can cause a second load of a job, which must not change the duration of measure_steps.
         if job is not self._measured_job:
-            self._measured_job = job
+            self._measured_job, self._sample_tokens = job, count_sample_tokens(job)
             self._step_meter = StepMeter(
                 job, self._time_synthetic_step, encoder.restart_seconds, self._packed_tokens
             )
@@ -206,8 +205,7 @@ class ChatTrainer:
 
     def _create_round(self, block: int, seed: int) -> _Round:
         rule, generator = create_update_rule(self._job, block, self.backend), np.random.default_rng(seed)
-        get_held_out_loss = cache(lambda: self._evaluate_sample(self._draw_sample(EXAMPLE_TOKENS)))
-        return _Round(block, rule, np.empty_like(rule.values), generator, get_held_out_loss)
+        return _Round(block, rule, np.empty_like(rule.values), generator, cache(self._evaluate_guard_sample))
 
     def _compute_gradient(self, current: _Round, batch: Sequence[Example]) -> list[float]:
         current.gradient.fill(0)
@@ -290,11 +288,16 @@ class ChatTrainer:
     def evaluate_held_out(self) -> float | None:
         """The sample changes with set_round_number and start_round, and with nothing else."""
         if self._held_out_examples is None:
-            self._held_out_examples = self._draw_sample(self._sample_tokens)
+            self._held_out_examples = self.dataset.draw_held_out_examples(
+                self._sample_tokens, self._round_number
+            )
         return self._evaluate_sample(self._held_out_examples)
 
-    def _draw_sample(self, token_count: int) -> list[Example]:
-        return self.dataset.draw_held_out_examples(token_count, self._round_number)
+    def _evaluate_guard_sample(self) -> float | None:
+        """It runs during a step, where refresh_chats would end the round."""
+        return self._evaluate_sample(
+            self.dataset.draw_held_out_examples(EXAMPLE_TOKENS, self._round_number, should_refresh=False)
+        )
 
     def _evaluate_sample(self, examples: Sequence[Example]) -> float | None:
         loss = None

@@ -113,13 +113,7 @@ class GgufExporter:
     def write_file(self, path: Path, matrix_type: GgufType | None) -> tuple[int, RoundingError]:
         """Return the size of the header, and the error. Trained matrices get at least `matrix_type`."""
         sources, types = self._sources, self._choose_types(matrix_type)
-        header, offsets, size_bytes = self._create_header(types)
-        with path.open("wb") as file:
-            file.write(header)
-            file.truncate(size_bytes)
-            for offset in sorted(sources.keys() - types.keys()):
-                file.seek(offsets[offset])
-                file.writelines(read_file_chunks(self.base_path, offset, sources[offset].size))
+        header_bytes, offsets = self._write_unchanged_tensors(path, types)
 
         def write_block(block: int) -> RoundingError:
             error = RoundingError()
@@ -131,7 +125,22 @@ class GgufExporter:
                     file.writelines(_change_tensor(item, tensor, source, bits, output_type, error))
             return error
 
-        return len(header), self._sum_block_errors(write_block)
+        return header_bytes, self._sum_block_errors(write_block)
+
+    def write_base_file(self, path: Path) -> None:
+        """Write the base's tensors with an export's metadata, which includes the job's chat template."""
+        self._write_unchanged_tensors(path, {})
+
+    def _write_unchanged_tensors(self, path: Path, types: dict[int, GgufType]) -> tuple[int, dict[int, int]]:
+        """Write the header and the tensors outside `types`. Return the header's size and the new offsets."""
+        header, offsets, size_bytes = self._create_header(types)
+        with path.open("wb") as file:
+            file.write(header)
+            file.truncate(size_bytes)
+            for offset in sorted(self._sources.keys() - types.keys()):
+                file.seek(offsets[offset])
+                file.writelines(read_file_chunks(self.base_path, offset, self._sources[offset].size))
+        return len(header), offsets
 
     def stream_file(self, matrix_type: GgufType | None) -> tuple[int, int, Iterator[bytes]]:
         """Return the header's size, the size and the bytes of write_file's file. Hold one block at a time."""

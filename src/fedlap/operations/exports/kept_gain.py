@@ -32,7 +32,9 @@ class _GainMeter:
     def __init__(self, exporter: GgufExporter, compute_loss: ComputeLoss, path: Path) -> None:
         self._compute_loss, self._path, self._max_length = compute_loss, path, exporter.max_length
         self._origin = exporter.create_origin_exporter()
-        self._base_loss = compute_loss(exporter.base_path, self._max_length)
+        exporter.write_base_file(path)
+        self._base_loss = compute_loss(path, self._max_length)
+        path.unlink()
         exact_loss = self._compute_export_loss(exporter, "F32")
         self._gains = [self._base_loss - exact_loss]
         if self._origin:

@@ -15,9 +15,11 @@ from fedlap.model.gguf.checkpoint import convert_to_directory
 from fedlap.model.provenance import PROVENANCE_FILE_NAME, get_sidecar_path, read_provenance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
+from fedlap.protocol.periods import Periods
 from fedlap.storage.scratch import open_scratch_directory
 from fedlap.training.chats.files import read_chats
 from fedlap.training.chats.formats import Chat
+from fedlap.training.chats.held_out import select_held_out_chats, select_period_chats
 from fedlap.training.dataset import encode_held_out_windows
 from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
 from fedlap.training.encoding.replies import UnsupportedReplyError
@@ -177,6 +179,19 @@ def list_job_specs(model_paths: Iterable[Path]) -> list[JobSpec]:
         for path in model_paths
         if (get_sidecar_path(path) if path.is_file() else path / PROVENANCE_FILE_NAME).is_file()
     ]
+
+
+def select_evaluated_chats(chats: Sequence[Chat], periods: Periods, specs: Iterable[JobSpec]) -> list[Chat]:
+    """Return the held-out chats of `periods`, without the replies that a job of `specs` has trained.
+
+    An opening can be frequent in a job's periods and rare in `periods`, so the chats of both classify it.
+    """
+    days = {chat.creation_day for chat in select_period_chats(chats, periods)}
+    if all(period_sets := [periods, *(spec.periods for spec in specs)]):
+        chats = select_period_chats(chats, sum(period_sets, ()))
+    if not (selected := [chat for chat in select_held_out_chats(chats) if chat.creation_day in days]):
+        raise InvalidInputError(f"the chat file has no held-out chat in the periods {', '.join(periods)}")
+    return selected
 
 
 def choose_max_length(model_paths: Iterable[Path]) -> int:
