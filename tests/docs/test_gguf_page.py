@@ -3,10 +3,7 @@
 import re
 from pathlib import Path
 
-import pytest
 
-
-@pytest.mark.xfail(strict=True, reason="the delta's export has no --data")
 def test_delta_export_has_the_options_that_decide_the_acceptance_of_the_gguf_export():
     text = (Path(__file__).parents[2] / "docs" / "gguf.md").read_text()
     commands = re.findall(r"^fedlap job export .*", text, re.MULTILINE)
