@@ -239,6 +239,28 @@ async def test_round_is_skipped_if_over_half_of_it_is_suspended_whatever_the_tra
     assert [item.step_count is None for item in rounds] == [is_skipped, False]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last step gets no second grace")
+@pytest.mark.parametrize("start_seconds", [1.65, 2.01], ids=["in_last_step", "in_grace"])
+@use_virtual_clock
+async def test_step_that_resumes_near_the_collection_time_is_collected(tmp_path, start_seconds):
+    observations = []
+    for step_seconds, has_result in ((0.53, True), (1000.0, False)):
+        async with load_client(tmp_path / str(has_result), trainer := ResizingTrainer()) as client:
+
+            def run_step(step_seconds=step_seconds, train_step=trainer.train_step):
+                for _ in range(10):  # Unlike one sleep, these make no progress during the suspension.
+                    time.sleep(step_seconds / 10)
+                return train_step()
+
+            trainer.step_seconds, trainer.train_step = 1e-6, run_step
+            asyncio.get_running_loop().call_later(start_seconds, suspend_process, client, 1.3)
+            result = await client.train_round()
+        assert result.step_count == (LOCAL_STEPS if has_result else 0)
+        observations.append(result.observation)
+
+    assert observations[1] == pytest.approx(observations[0], abs=0.01)
+
+
 @pytest.mark.parametrize(("start_seconds", "cpu_share"), [(1.6, 0.0), (0.01, 1.0)], ids=["late", "busy"])
 @use_virtual_clock
 async def test_late_suspension_or_busy_process_skips_no_round(

@@ -6,12 +6,15 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
 import pytest
 
+from fedlap.client.compute import suspension_monitor
 from fedlap.client.compute.schedule import RoundClock
+from fedlap.codec.heartbeat import record_pauses
 from fedlap.codec.warm_up import compile_kernels
 from tests.client.scheduled_client import MeasuredTrainer, load_client
 
@@ -47,6 +50,36 @@ def test_only_a_stop_of_the_process_skips_a_round(tmp_path, fault_name, expected
 
         assert process.communicate()[0].strip() == expected_outcome
     assert process.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader races with the heartbeat")
+def test_suspension_counts_once_whether_or_not_the_heartbeat_has_resumed(monkeypatch):
+    entered, resumed = threading.Semaphore(0), threading.Semaphore(0)
+
+    @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_void_p)
+    def block_heartbeat(*_):
+        entered.release()
+        return resumed.acquire()
+
+    def record_with_blocking_sleep(clock_address, clock_id, _, *arguments):
+        sleep_address = ctypes.cast(block_heartbeat, ctypes.c_void_p).value
+        record_pauses(clock_address, clock_id, sleep_address, *arguments)
+
+    monkeypatch.setattr(suspension_monitor, "record_pauses", record_with_blocking_sleep)
+    monitor = suspension_monitor.SuspensionMonitor()
+    monitor.start_thread()
+    entered.acquire()
+    start_time = time.monotonic()
+    time.sleep(1.5)
+    durations = [monitor.measure_suspended_seconds(start_time, start_time + 1.0)]
+    resumed.release()
+    entered.acquire()
+    durations.append(monitor.measure_suspended_seconds(start_time, start_time + 1.0))
+    monitor.stop_thread(should_join=False)
+    resumed.release()
+    monitor.stop_thread(should_join=True)
+
+    assert durations == pytest.approx([1.0, 1.0])
 
 
 if __name__ == "__main__":
