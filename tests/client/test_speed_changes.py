@@ -239,7 +239,6 @@ async def test_round_is_skipped_if_over_half_of_it_is_suspended_whatever_the_tra
     assert [item.step_count is None for item in rounds] == [is_skipped, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last step gets no second grace")
 @pytest.mark.parametrize("start_seconds", [1.65, 2.01], ids=["in_last_step", "in_grace"])
 @use_virtual_clock
 async def test_step_that_resumes_near_the_collection_time_is_collected(tmp_path, start_seconds):

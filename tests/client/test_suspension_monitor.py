@@ -52,7 +52,6 @@ def test_only_a_stop_of_the_process_skips_a_round(tmp_path, fault_name, expected
     assert process.returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader races with the heartbeat")
 def test_suspension_counts_once_whether_or_not_the_heartbeat_has_resumed(monkeypatch):
     entered, resumed = threading.Semaphore(0), threading.Semaphore(0)
 

@@ -35,7 +35,7 @@ def compile_kernels() -> None:
     chunk = view_bytes(payload)[HEADER_SIZE_BYTES:]
     measure_chunks(chunk, chunk.size, header.bits, GROUP_PARAMETERS)
     repeat_stream_call(0, 0, chunk, 0, 0)
-    record_pauses(0, 0, 0, 0, 0, np.ones(1, np.int64), np.zeros((1, 2), np.int64))
+    record_pauses(0, 0, 0, 0, 0, np.ones(1, np.int64), np.zeros(1, np.int64), np.zeros((1, 2), np.int64))
     sums = np.zeros(GROUP_PARAMETERS, np.int64)
     fold_updates(sums, 0, [payload], fraction_bits=0)
     add_packed_sums(sums, pack_sums(sums))

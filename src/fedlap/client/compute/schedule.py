@@ -11,6 +11,7 @@ trainer is never idle, and no reserve costs training time. See docs/privacy.md a
 import asyncio
 import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from fedlap.client.interfaces import RoundPlan
@@ -148,13 +149,17 @@ class RoundClock:
             plan.report_progress(self._progress)
             step_count += 1
 
-    async def wait_for_collection(self) -> float:
-        """Return when the result is due. After a suspension, the last step gets its grace again."""
-        collection_time = self.predict_end_time()
-        for seconds in (self.times.grace_seconds, 0.0):
+    async def wait_for_collection(self, get_resume_time: Callable[[], float] = lambda: 0.0) -> float:
+        """Return when the result is due. After a suspension, the last step gets its grace again.
+
+        `get_resume_time` is that of a SuspensionMonitor, which also detects one that delays no timer.
+        """
+        collection_time = grace_start_time = self.predict_end_time()
+        for _ in range(2):
             if time.monotonic() > collection_time + _MIN_SUSPENSION_SECONDS:
-                collection_time, seconds = time.monotonic(), self.times.grace_seconds
-            await sleep_until(collection_time := collection_time + seconds)
+                grace_start_time = time.monotonic()
+            grace_start_time = max(grace_start_time, get_resume_time())
+            await sleep_until(collection_time := grace_start_time + self.times.grace_seconds)
         return collection_time
 
     def predict_end_time(self) -> float:

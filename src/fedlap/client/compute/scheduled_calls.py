@@ -142,7 +142,7 @@ class ScheduledCalls:
 
         async def collect_result() -> RoundOutput | None:
             try:
-                collection_time = await clock.wait_for_collection()
+                collection_time = await clock.wait_for_collection(self._suspensions.get_resume_time)
                 result = _get_ready_result(future)
                 self._apply_probe(collection_time)
                 self._raise_error(call_number)
