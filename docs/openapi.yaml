@@ -440,6 +440,12 @@ components:
           - {type: 'null'}
           default: null
           description: The same in all accounts. None unless its policy has a max_total_epsilon.
+        remaining_total_cost:
+          anyOf:
+          - {type: number, minimum: 0, maximum: 10000.0}
+          - {type: 'null'}
+          default: null
+          description: 'Only from release 0.5.0: its own policy''s total limit less spent_total_cost.'
       required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.
@@ -1336,7 +1342,7 @@ components:
         value: {type: number}
         error: {type: number}
         clip: {type: number}
-        skew_allowance: {type: number, default: 0, description: The part of `error` for kinds of chat that a small sample may lack.}
+        skew_allowance: {type: number, default: 0.0}
       required: [version, first_version, reference_version, value, error, clip]
     JobQuality:
       description: What the evaluations up to a job's latest commit show.
@@ -1634,7 +1640,6 @@ components:
           - {$ref: '#/components/schemas/PolicyReply'}
           - {type: 'null'}
           default: null
-          description: The reply for a job of format 6, if a client that has checked in cannot read that format.
       required: [policy, identity_keys]
     PrivacyPolicy:
       description: The weakest job that clients and key holders accept. An unknown term is an error.

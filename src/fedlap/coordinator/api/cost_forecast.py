@@ -197,14 +197,14 @@ class CostForecast:
                 item._replace(overlap_share=len(job_ids & ids) / len(job_ids) if job_ids and ids else 1.0)
                 for item, job_ids in zip(usages, eligible_ids, strict=True)
             ]
-            reported = summarise_reports(self._sample, account, ids, periods)
+            total_epsilon = self.reply.policy.total_epsilon
+            reported = summarise_reports(self._sample, account, total_epsilon, ids, periods)
             paid = [(await fetch_paid_costs(ids)).quantiles, *(scale_ranks(item, scale) for item in reported)]
             max_cost = (
                 await self._bound_total_cost(ids, periods, group_usages)
                 if account is None and any(paid)
                 else math.inf
             )
-            total_epsilon = self.reply.policy.total_epsilon
             return await asyncio.to_thread(
                 predict_costs, paid, group_usages, account, total_epsilon, max_cost
             )
@@ -229,7 +229,9 @@ class CostForecast:
         if not limits:
             return math.inf
         recorded = await self._fetch_recorded_costs(None, ids, periods, frozenset(limits))
-        others = [recorded.quantiles, *summarise_reports(self._sample, None, ids, periods, limits)]
+        total_epsilon = self.reply.policy.total_epsilon
+        reported = summarise_reports(self._sample, None, total_epsilon, ids, periods, limits)
+        others = [recorded.quantiles, *reported]
         return max((items[0].cost for items in others if items), default=0.0) + sum(limits.values())
 
     def _list_eligible_ids(self, job: JobDescriptor) -> set[str]:
