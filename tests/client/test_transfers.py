@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import math
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
@@ -268,7 +269,8 @@ async def test_parts_over_several_connections_survive_a_broken_one(job: TinyJob,
     monkeypatch.setattr(executor, "ConnectionTuner", create_tuner)
     # On a loaded machine the client would omit stripes, or end an attempt whose connections all work.
     monkeypatch.setattr(Pacer, "choose_width", lambda *_: STRIPE_COUNT)
-    monkeypatch.setattr(UploadRequest, "is_stalled", lambda *_: False)
+    is_stalled = UploadRequest.is_stalled  # It also polls the socket for the request's progress.
+    monkeypatch.setattr(UploadRequest, "is_stalled", lambda request, _: is_stalled(request, math.inf))
     monkeypatch.setattr(RateMonitor, "is_too_slow", lambda *_: False)
     await job.submit_job(rounds=2, parameter_count=600_000, upload_bits=16)
     (device, peer), requests = job.create_devices(), []
