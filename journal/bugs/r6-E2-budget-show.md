@@ -18,5 +18,5 @@ A period with more than 131,072 rows still has no exact least epsilon. That woul
 **Tests.** `tests/coordinator/test_admission.py`, and new tests in `test_budget_planning.py`, `test_budget_periods.py` and `tests/key_holder/test_cost_ledger.py`. All six scripts pass.
 The clients of `test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw` now report the same amounts as spent, with the same assertion.
 
-**Cost.** `BudgetReport` has `spent_cost` and `spent_total_cost` in place of `remaining_total_cost`. For a client without them, the plan has the ledger and its remainder in each job.
+**Cost.** `BudgetReport` has `spent_cost` and `spent_total_cost` in place of `remaining_total_cost`. For a client without them, the plan has the ledger and [a bound from its remainders](r6-new-plan-ignores-old-remainder.md).
 The costs of a small period are read from the whole ledger, as those of a small account already were.

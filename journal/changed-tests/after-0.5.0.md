@@ -9,7 +9,7 @@ existing function that only gained lines, such as an expected-failure mark. It d
 |---|---|---|
 | The audit log's lines after a restore | Any number of repeated `submit` lines passed | Each leader's lines are compared exactly. Only the stored record's last write may repeat, once. A planted duplicate fails |
 | A single key holder's replacement | It had to refuse a revoked token from its first answer, and then only eventually | Expected failure, known issue. Waiting for a coordinator would stop a key holder that has none |
-| Unseen updates of two jobs under a total limit | The test's clients changed to the new report. With that of 0.5.0, the plan exceeds the limit by 9%: a regression | Expected failure, known issue. The old field is wrong after a raised limit. Clients and key holders still enforce the limit |
+| Unseen updates of two jobs under a total limit | The test's clients changed to the new report. With that of 0.5.0, the plan exceeds the limit by 9%: a regression | The test passes with [a bound from the old field](../bugs/r6-new-plan-ignores-old-remainder.md). Without the earlier job's report: expected failure, known issue. Clients and key holders still enforce the limit |
 | A key holder whose blobs are all damaged | The test spared the ledger | Both cases run. With a damaged ledger the job waits for its copy, and then pauses as before |
 | A backup without `record.json` | The test also removed the new spare record | A second test keeps it: another history is refused, and the job is restored |
 
@@ -60,4 +60,13 @@ existing function that only gained lines, such as an expected-failure mark. It d
 ## The reviewer's own change
 
 `test_parts_over_several_connections_survive_a_broken_one` failed in 2 of 16 loaded runs. The client omitted stripes, which left fewer than five parts, or made a further attempt, as it does after a real stall of 1 s.
-The test now fixes the width, and lets only the planted reset end an attempt. Its assertions are unchanged, and 20 of 20 runs passed, four at once on one core. No second model has checked this.
+The test now fixes the width, and lets only the planted reset end an attempt. Its assertions are unchanged, and 20 of 20 runs passed, four at once on one core.
+
+A second model checked this change, and two in `aggregator/test_uploads.py`:
+
+| Check | Verdict |
+|---|---|
+| The test of the parts | **As strict after one repair.** The stub of `is_stalled` also removed the polling of the sockets, so it now calls the real method with an infinite timeout. No stall timeout can hide a missed reset any more |
+| Its former failures | **No product bug found.** With six copies on one busy core, 16 of 18 runs of the former test failed, all at the last assertion, the list of attempts. Every job completed with the right digests. In the traces that were read, each further attempt followed one without a reply and began with a query. The traces do not show which timeout ended an attempt |
+| The mean of mixed widths | As strict. The same 37 payloads of four widths are compared exactly. `upload_bits=16` only admits them, and a new test covers the refusal |
+| Non-finite or huge updates | As strict. Both widths must still be refused for `values`, four times. Without `upload_bits`, the wider ones would be refused for `size` before that check |
