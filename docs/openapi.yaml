@@ -1423,6 +1423,12 @@ components:
           - {type: string}
           - {type: 'null'}
           default: null
+        inherited_keys:
+          type: array
+          items:
+            enum: [max_length, periods]
+          default: []
+          description: The fields of `spec` that an evaluation takes from its candidate. A repetition may differ in them.
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
       required: [spec]
     ImportedModel:

@@ -12,3 +12,15 @@ That also covers whatever a later release derives differently.
 **Test.** `test_a_repetition_after_an_upgrade_may_have_other_derived_assets_but_no_other_weights`. The script passes.
 
 **Cost.** One optional field in the record. A tokenizer that is edited together with an upgrade goes unnoticed by a repetition.
+
+## Rules for new jobs preceded the search for the key
+
+**Found by** two model testers, with `upgrade_refuses_repeated_submission` and `repeated_evaluation_needs_candidate`. A repetition was refused for a `gain_clip` that only 0.5.0 accepts, for `--from JOB` of a job that ran under 0.5.0, and for an evaluation whose candidate had expired.
+
+**Fix.** With a key, the command leaves `validate_new_spec` and the candidate's existence to the leader, which checks them only for a new key. The submission names its `inherited_keys`, which a repetition need not match. For a job of 0.5.0, an origin without a version matches the recorded one, as it did then.
+
+**Tests.** `tests/operations/test_repeated_job_files.py`. Both scripts pass.
+
+**Cost.** One optional field in the request. With a key, such a setting is refused after the model's import, though before its upload. A repetition that only removes `max_length` or `periods` from an evaluation's file returns the first job.
+
+**Not covered.** The command still imports and inspects the model before it sends the key, so a model that this release refuses cannot be repeated.

@@ -11,8 +11,6 @@ from tests.coordinator.fleet import run_servers
 from tests.support.checkpoints import create_checkpoint
 from tests.support.trainer import submit_tiny_job
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the rules for new jobs precede the search for the key")
-
 SETTINGS = "clients_per_round = 2\nprivacy_epsilon = 1\nfleet_size = 2\n"
 EVALUATION = SETTINGS + 'kind = "evaluation"\nbaseline = "first@0"\ncandidate = "first@0"\n'
 SPEC = JobSpec(rounds=2, clients_per_round=2, max_length=32)

@@ -292,6 +292,14 @@ def validate_new_spec(spec: JobSpec) -> None:
         )
 
 
+def resolve_spec(spec: JobSpec, layout: ModelLayout) -> JobSpec:
+    """Return `spec` as a descriptor records it. The rules for new jobs are not applied."""
+    if spec.kind == "evaluation":
+        spec = msgspec.structs.replace(spec, overlap=False, revision_precision="full")
+    server_rate = spec.server_learning_rate or _choose_server_rate(spec, layout)
+    return msgspec.structs.replace(spec, server_learning_rate=server_rate)
+
+
 def create_descriptor(
     job_id: str, spec: JobSpec, layout: ModelLayout, origin: str | None = None
 ) -> JobDescriptor:
@@ -299,8 +307,7 @@ def create_descriptor(
     validate_new_spec(spec)
     if not layout.weight_rms <= _MAX_WEIGHT_RMS:
         raise InvalidInputError(f"weight_rms must be at most {_MAX_WEIGHT_RMS:g}; got {layout.weight_rms:g}")
-    if spec.kind == "evaluation":
-        spec = msgspec.structs.replace(spec, overlap=False, revision_precision="full")
+    spec = resolve_spec(spec, layout)
     if spec.overlap and len(layout.blocks) < 2:
         raise InvalidInputError("overlap = true needs a model with at least 2 blocks; this model has 1")
     learning_rate = spec.learning_rate or RELATIVE_LEARNING_RATE * layout.weight_rms
@@ -309,11 +316,10 @@ def create_descriptor(
     max_update_rms = spec.max_update_rms or max(
         _RMS_LIMIT_FACTOR * learning_rate * spec.local_steps, _MIN_RELATIVE_RMS_LIMIT * layout.weight_rms
     )
-    server_rate = spec.server_learning_rate or _choose_server_rate(spec, layout)
     return JobDescriptor(
         format_version=FORMAT_VERSION,
         job_id=job_id,
-        spec=msgspec.structs.replace(spec, server_learning_rate=server_rate),
+        spec=spec,
         layout=layout,
         schedule=create_schedule(len(layout.blocks), spec.rounds, spec.seed),
         learning_rate=learning_rate,

@@ -77,6 +77,9 @@ class VersionReference(Message, frozen=True):
     """None is the last version, and is refused unless the job has ended."""
 
 
+InheritedKey = Literal["max_length", "periods"]
+
+
 class JobSubmission(Message, frozen=True):
     """Exactly one of `model` (with staged blobs) and `origin` is set."""
 
@@ -93,6 +96,8 @@ class JobSubmission(Message, frozen=True):
     """A submitter's evaluations with the same value count as one in `retained_job_count`."""
     compiled_template: str | None = None
     """The content of fedlap_template.json, which is added unless the origin or the candidate has it."""
+    inherited_keys: tuple[InheritedKey, ...] = ()
+    """The fields of `spec` that an evaluation takes from its candidate. A repetition may differ in them."""
 
 
 class ReceivedSubmission(JobSubmission, frozen=True, kw_only=True):

@@ -38,7 +38,7 @@ from fedlap.model.history import create_comparison, create_continued_model, find
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.encoding import compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
-from fedlap.protocol.job import JobDescriptor, create_descriptor
+from fedlap.protocol.job import JobDescriptor, create_descriptor, resolve_spec
 from fedlap.protocol.layout import FROZEN_FILE_NAME, TABLE_FILE_NAME, Asset
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
@@ -204,9 +204,10 @@ class Submission:
         recorded_model = ImportedModel(recorded.layout, manifest.blocks)
         origin, (origin_id, _, version) = message.origin, (recorded.origin or "").partition("@")
         after_jobs = state.list_unended_jobs(filter(None, [message.after_job_id]))
+        inherited_values = {key: getattr(recorded.spec, key) for key in message.inherited_keys}
         if (
             origin_id != (origin.job_id if origin else "")
-            or (origin is not None and not _names_version(state, origin, int(version)))
+            or (origin is not None and not _names_version(state, origin, int(version), existing.release))
             # Releases until 0.5.0 recorded only awaited_job_ids.
             or existing.after_job_id not in (None, message.after_job_id)
             or any(job.job_id not in existing.awaited_job_ids for job in after_jobs)
@@ -214,7 +215,7 @@ class Submission:
                 message.model is not None
                 and not _is_same_model(message.model, recorded_model, existing.release)
             )
-            or recorded.spec != create_descriptor(message.job_id, message.spec, recorded.layout).spec
+            or recorded.spec != resolve_spec(replace(message.spec, **inherited_values), recorded.layout)
         ):
             if message.idempotency_key is None:
                 raise ConflictError(f"another job already has the id {message.job_id!r}")
@@ -307,10 +308,12 @@ class Submission:
             retention.unreported_ids.pop(actor.subject, None)
 
 
-def _names_version(state: ServiceState, reference: VersionReference, version: int) -> bool:
+def _names_version(state: ServiceState, reference: VersionReference, version: int, release: str) -> bool:
     """A `reference` without a version names its job's last one, unless nothing records that any more."""
     if reference.version is not None:
         return reference.version == version
+    if not release:
+        return True  # Releases until 0.5.0 chose the version that was the latest at the submission.
     job = state.find_job(reference.job_id)
     # A damaged backup can lower the last version.
     versions = [

@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec.structs import replace
 
@@ -13,7 +13,7 @@ from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, JobSpec, WrittenJobSpec, create_descriptor, validate_new_spec
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
-from fedlap.protocol.operator_messages import ImportedModel
+from fedlap.protocol.operator_messages import ImportedModel, InheritedKey
 from fedlap.protocol.periods import parse_period
 from fedlap.protocol.privacy import DEFAULT_EPSILON, DEFAULT_MIN_SUM_SIZE, DEMO_POLICY, PrivacyPolicy
 from fedlap.storage.toml_files import convert_document, read_toml_file
@@ -27,21 +27,33 @@ class _JobFile(WrittenJobSpec, frozen=True, kw_only=True):
     """The value "custom" skips the checks for the shipped trainer, as does a model without config.json."""
 
 
-def load_job_file(path: Path, **inherited_keys: object) -> tuple[JobSpec, str | None]:
+def read_job_file(path: Path, **inherited_keys: object) -> tuple[JobSpec, str | None]:
     """Return the specification and the model: a hub name, or a directory relative to the file."""
     document = read_toml_file(path)
     defaults = {"rounds": 1} if document.get("kind") == "evaluation" else {}
     job_file = convert_document(defaults | inherited_keys | document, _JobFile, path)
     if job_file.kind == "evaluation" and job_file.model:
         raise InvalidInputError(f"{path}: an evaluation has baseline and candidate in place of model")
-    try:
-        validate_new_spec(job_file)
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{path}: {error}") from None
     model = job_file.model
     if model and (directory := path.parent / os.path.expanduser(model)).exists():
         model = str(directory)
     return job_file.get_spec(), model
+
+
+def load_job_file(path: Path) -> tuple[JobSpec, str | None]:
+    """Return the result of read_job_file, and apply the rules for new jobs."""
+    spec, model = read_job_file(path)
+    try:
+        validate_new_spec(spec)
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from None
+    return spec, model
+
+
+def list_inherited_keys(path: Path) -> tuple[InheritedKey, ...]:
+    """Return the keys that the job file `path` leaves to its candidate."""
+    document = read_toml_file(path)
+    return tuple(key for key in get_args(InheritedKey) if "candidate" in document and key not in document)
 
 
 def require_model(path: Path, model: str | None) -> str:
@@ -57,7 +69,7 @@ def has_custom_trainer(path: Path) -> bool:
 def import_job_model(path: Path, write_blob: WriteBlob, inspect_model: InspectModel | None) -> ImportedModel:
     """Import the model of the job file `path`. `inspect_model` checks it, unless the trainer is custom."""
     is_custom = has_custom_trainer(path)
-    model = require_model(path, load_job_file(path)[1])
+    model = require_model(path, read_job_file(path)[1])
     return import_checkpoint(model, write_blob, None if is_custom else inspect_model)
 
 

@@ -20,8 +20,10 @@ from fedlap.operations.job_control.job_file import (
     UNSUBMITTED_JOB_ID,
     has_custom_trainer,
     import_job_model,
+    list_inherited_keys,
     load_job_file,
     parse_version_reference,
+    read_job_file,
     require_model,
 )
 from fedlap.operations.job_control.origin_template import CompileTemplate, compile_missing_template
@@ -129,13 +131,15 @@ async def validate_evaluation(
 
 
 async def _load_submitted_spec(client: OperatorClient, path: Path) -> JobSpec:
-    spec, _ = load_job_file(path)
+    spec, _ = read_job_file(path)
     if not spec.candidate:
         return spec
-    status, _ = await resolve_version(client, spec.candidate)
-    return load_job_file(path, **select_inherited_keys(status.spec, await get_cluster_policy(client, None)))[
-        0
-    ]
+    try:
+        status = await client.get_job(parse_version_reference(spec.candidate)[0])
+    except NotFoundError:
+        return spec  # The leader decides: an idempotent repetition needs no candidate.
+    inherited_keys = select_inherited_keys(status.spec, await get_cluster_policy(client, None))
+    return read_job_file(path, **inherited_keys)[0]
 
 
 async def _compile_source_template(
@@ -145,7 +149,7 @@ async def _compile_source_template(
     compile_template: CompileTemplate | None,
 ) -> str | None:
     """Return JobSubmission.compiled_template for the job file `path`, from its origin or its candidate."""
-    candidate = load_job_file(path)[0].candidate
+    candidate = read_job_file(path)[0].candidate
     source_id = origin.job_id if origin else candidate and parse_version_reference(candidate)[0]
     if not source_id or has_custom_trainer(path):
         return None
@@ -186,16 +190,16 @@ async def submit_job_file(
     An `origin` without @VERSION means the job's last version, and is refused until that job has ended.
     """
     validate_idempotency_key(idempotency_key)
-    spec, model = load_job_file(path)
+    # Only the leader knows whether a key is new, and so whether the rules for new jobs apply.
+    spec, model = load_job_file(path) if idempotency_key is None else read_job_file(path)
     job_id = f"job-{secrets.token_hex(4)}"
     if origin is not None or spec.kind == "evaluation":
         reference = None if origin is None else VersionReference(*parse_version_reference(origin))
         table = await _compile_source_template(client, path, reference, compile_template)
         spec = await _load_submitted_spec(client, path)
+        submission = JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id)
         return await client.submit_job(
-            JobSubmission(
-                job_id, spec, None, reference, idempotency_key, after_job_id, compiled_template=table
-            )
+            replace(submission, compiled_template=table, inherited_keys=list_inherited_keys(path))
         )
     require_model(path, model)
     await client.list_jobs()  # An unreachable cluster fails before the import, not after it.
