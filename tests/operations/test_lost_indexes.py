@@ -10,6 +10,7 @@ from fedlap.cli.display import format_status
 from fedlap.coordinator.state.migration import create_record, read_state
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.operations.backups.backup import create_backup, format_jobs, restore_backup
+from fedlap.operations.cluster.diagnosis import diagnose_cluster
 from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.encoding import encode_message
@@ -26,6 +27,7 @@ from tests.support.disk_faults import flip_bit
 
 ROUND_COUNT = 140
 LOST_STATISTICS = "lacks the statistics of rounds 1 to 64"
+DROPS_DATA = pytest.mark.xfail(strict=True, reason="a leader or a backup drops data that has an intact copy")
 
 
 def write_job(store, job_id, round_count, phase="finished"):
@@ -143,6 +145,32 @@ def test_lost_segment_of_a_service_log_leaves_a_backup_with_earlier_segments_unc
     assert read_intact_state(directory) == state
 
 
+@DROPS_DATA
+def test_lost_segment_of_a_history_leaves_a_backup_with_earlier_statistics_unchanged(tmp_path, node):
+    state, store = write_state(node), BlobStore(node / "data" / "blobs")
+    create_backup(node, directory := tmp_path / "backup")
+    job = write_job(store, "old", ROUND_COUNT + 64)
+    record = create_record((1, 2), state.replace_job(job), store, lambda digest: False)
+    write_record(node / "data", replace(record, lineage=Lineage("first")))
+    flip_bit(store.get_path(job.history.head.digest), 0)
+    with pytest.raises(IntegrityError, match="left unchanged"):
+        create_backup(node, directory)
+    assert read_intact_state(directory) == state
+
+
+@DROPS_DATA
+def test_backup_keeps_its_unreadable_copy_of_a_patch_that_the_source_has_lost(tmp_path, node):
+    state = write_state(node)
+    create_backup(node, directory := tmp_path / "backup")
+    (node / "data" / "blobs" / (digest := state.jobs[1].permanent_blobs[-1])).unlink()
+    (path := directory / "blobs" / digest).rename(tmp_path / digest)
+    path.symlink_to(path)  # Each read fails with ELOOP.
+    with pytest.raises((IntegrityError, NotFoundError), match="left unchanged"):
+        create_backup(node, directory, verifies_all=True)
+    (tmp_path / digest).replace(path)
+    assert read_intact_state(directory) == state
+
+
 def test_lost_index_of_the_ended_jobs_does_not_cost_a_running_job(tmp_path, node):
     write_state(node, phase="running")
     blobs = node / "data" / "blobs"
@@ -157,6 +185,47 @@ async def stop_and_write_state(cluster, phase):
     await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1"])
     shutil.rmtree((node := cluster.get_node_directory("coordinator-1")) / "data")
     return node, await asyncio.to_thread(write_state, node, phase)
+
+
+async def wait_for_lost_blob(cluster, digest):
+    async def is_blob_named():
+        problems = diagnose_cluster(await cluster.operator.get_node_statuses()).problems
+        return any(problem.code == "blob_lost" and digest in problem.message for problem in problems)
+
+    await wait_until(is_blob_named, 60.0)
+
+
+@pytest.mark.parametrize(
+    "log_name",
+    [
+        pytest.param("history", marks=DROPS_DATA),
+        pytest.param("permanent_blobs", marks=DROPS_DATA),
+        "audit_log",
+        "revocations",
+    ],
+)
+async def test_leader_keeps_its_state_until_a_lost_segment_is_copied_back(tmp_path, log_name):
+    async with run_cluster(tmp_path / "cluster", aggregator_count=0) as cluster:
+        node, state = await stop_and_write_state(cluster, "paused")
+        cluster.start_node("coordinator-1")  # It saves the revocation list, without which it gives no status.
+        await cluster.operator.get_job("old")
+        await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1"])
+        job, blobs, payload = state.jobs[0], node / "data" / "blobs", read_record(node / "data").payload
+        segment = get_first_segment(getattr(job if hasattr(job, log_name) else state, log_name))
+        digests = segment, job.permanent_blobs[5]
+        for digest in digests:
+            (blobs / digest).rename(tmp_path / digest)
+        cluster.start_node("coordinator-1")
+
+        await wait_for_lost_blob(cluster, segment)
+        assert read_record(node / "data").payload == payload
+        for digest in digests:
+            shutil.copy(tmp_path / digest, blobs)
+
+        status = await cluster.operator.get_job("old")
+        assert (status.phase, status.losses) == ("paused", ())
+        saved = (await asyncio.to_thread(create_backup, node, tmp_path / "backup")).jobs[0]
+        assert (saved.permanent_blobs, saved.history) == (job.permanent_blobs, job.history)
 
 
 @pytest.mark.parametrize(("phase", "expected_phase"), [("finished", "finished"), ("paused", "cancelled")])
