@@ -5,17 +5,18 @@ The same tester noted that after a partial restore, neither `job status` nor a l
 
 **Cause.** A record's state was decoded whole or not at all, and [the earlier fix](r6-B3-damaged-backup.md) covered only content blobs. Nothing wrote a lost index blob again, although its content was in memory. A restore printed the jobs' losses once, and stored none.
 
-**Fix.** A running coordinator rewrites an index blob that no replica has. Otherwise `coordinator/state/salvage.py` decodes the rest, for the leader, the backup and the restore alike. A backup first tries its own copy.
+**Fix.** A running coordinator rewrites an index blob that no replica has. Otherwise `coordinator/state/salvage.py` decodes the rest, for a backup or a restore. A backup first tries its own copy.
+A leader refuses. At first it salvaged too, which [deleted intact data](r6-new-leader-salvage.md).
 
 | Lost | Result |
 |---|---|
 | A segment of `manifest_digests` or `permanent_blobs` | Rebuilt from the manifests' parents, without loss |
-| A segment of `history` | The statistics up to it are dropped. An unended job is cancelled and can be continued, because a runner indexes them by round |
-| A segment of a service log, or the index of ended jobs | A backup saves the rest into a new directory, names the loss, and states no cumulative epsilon afterwards. The leader refuses and names the runbook: dropping revocations or jobs is the operator's decision |
+| A segment of `history` | The statistics up to it are dropped. A backup that has them is left unchanged |
+| A segment of a service log, or the index of ended jobs | A backup saves the rest into a new directory, names the loss, and states no cumulative epsilon afterwards. |
 
 The last row's refusal is no known issue. It needs damage on every coordinator's disk, which is beyond the [fault model](../../docs/guarantees.md#fault-model), and the remedy there is a restore.
 
-The leader gives up nothing for a read error on its disk, which can be transient. `JobRecord.losses` keeps what a job lacks, and `job status`, backups and restores print it.
+`JobRecord.losses` keeps what a job lacks, and `job status`, backups and restores print it.
 
 **Failed attempts.** Encoding the decoded entries again gave other bytes, since `0` is read as `0.0` and an earlier release's entries lack fields. So a segment of structs keeps its bytes.
 I also considered keeping the reference to the lost segment, but a replica with an unread index collects no garbage.
@@ -23,4 +24,3 @@ I also considered keeping the reference to the lost segment, but a replica with 
 **Tests.** `tests/operations/test_lost_indexes.py`. The script passes.
 
 **Cost.** A coordinator keeps the bytes of those segments and of the ended jobs' index in memory. Job records and `JobStatus` have the new field `losses`.
-Statistics that the leader has dropped do not return from a backup, and the next backup drops them too.

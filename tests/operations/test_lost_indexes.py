@@ -27,7 +27,6 @@ from tests.support.disk_faults import flip_bit
 
 ROUND_COUNT = 140
 LOST_STATISTICS = "lacks the statistics of rounds 1 to 64"
-DROPS_DATA = pytest.mark.xfail(strict=True, reason="a leader or a backup drops data that has an intact copy")
 
 
 def write_job(store, job_id, round_count, phase="finished"):
@@ -145,7 +144,6 @@ def test_lost_segment_of_a_service_log_leaves_a_backup_with_earlier_segments_unc
     assert read_intact_state(directory) == state
 
 
-@DROPS_DATA
 def test_lost_segment_of_a_history_leaves_a_backup_with_earlier_statistics_unchanged(tmp_path, node):
     state, store = write_state(node), BlobStore(node / "data" / "blobs")
     create_backup(node, directory := tmp_path / "backup")
@@ -158,7 +156,6 @@ def test_lost_segment_of_a_history_leaves_a_backup_with_earlier_statistics_uncha
     assert read_intact_state(directory) == state
 
 
-@DROPS_DATA
 def test_backup_keeps_its_unreadable_copy_of_a_patch_that_the_source_has_lost(tmp_path, node):
     state = write_state(node)
     create_backup(node, directory := tmp_path / "backup")
@@ -195,15 +192,7 @@ async def wait_for_lost_blob(cluster, digest):
     await wait_until(is_blob_named, 60.0)
 
 
-@pytest.mark.parametrize(
-    "log_name",
-    [
-        pytest.param("history", marks=DROPS_DATA),
-        pytest.param("permanent_blobs", marks=DROPS_DATA),
-        "audit_log",
-        "revocations",
-    ],
-)
+@pytest.mark.parametrize("log_name", ["history", "permanent_blobs", "audit_log", "revocations"])
 async def test_leader_keeps_its_state_until_a_lost_segment_is_copied_back(tmp_path, log_name):
     async with run_cluster(tmp_path / "cluster", aggregator_count=0) as cluster:
         node, state = await stop_and_write_state(cluster, "paused")
@@ -229,16 +218,24 @@ async def test_leader_keeps_its_state_until_a_lost_segment_is_copied_back(tmp_pa
 
 
 @pytest.mark.parametrize(("phase", "expected_phase"), [("finished", "finished"), ("paused", "cancelled")])
-async def test_leader_starts_without_a_segment_of_each_log_of_a_job(tmp_path, phase, expected_phase):
-    async with run_cluster(tmp_path / "cluster", aggregator_count=0) as cluster:
+async def test_new_backup_restores_a_job_without_a_segment_of_each_log(tmp_path, phase, expected_phase):
+    async with run_cluster(tmp_path / "cluster") as cluster:
         node, state = await stop_and_write_state(cluster, phase)
         job = state.jobs[0]
         for log in (job.history, job.manifest_digests, job.permanent_blobs):
             flip_bit(node / "data" / "blobs" / get_first_segment(log), 0)
         cluster.start_node("coordinator-1")
+        await wait_for_lost_blob(cluster, get_first_segment(job.history))
+
+        with pytest.raises(IntegrityError, match=LOST_STATISTICS):
+            await asyncio.to_thread(create_backup, node, tmp_path / "new")
+        await asyncio.to_thread(cluster.stop_nodes, ["coordinator-1"])
+        shutil.rmtree(node / "data")
+        with pytest.raises(IntegrityError, match=LOST_STATISTICS):
+            await asyncio.to_thread(restore_backup, tmp_path / "new", node)
+        cluster.start_node("coordinator-1")
 
         status = await cluster.operator.get_job("old")
-
         assert (status.phase, status.manifest_digests) == (expected_phase, tuple(job.manifest_digests))
         assert f"Damaged: {LOST_STATISTICS}" in format_status(status)
         saved = await asyncio.to_thread(create_backup, node, tmp_path / "backup")

@@ -28,7 +28,7 @@ from fedlap.coordinator.state.service_state import expire_jobs, list_expired_ids
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import complete_job_records
 from fedlap.protocol.device_messages import CHECK_IN_PATH, AggregatorAddress
-from fedlap.protocol.errors import ConflictError, FencedError, ForbiddenError, UnavailableError
+from fedlap.protocol.errors import ConflictError, FencedError, ForbiddenError, NotFoundError, UnavailableError
 from fedlap.protocol.log import Log
 from fedlap.protocol.node_messages import ENDED_JOB_PATH, REGISTER_PATH, JobView, Registration
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
@@ -45,6 +45,7 @@ from fedlap.transport.access import HEALTH_ONLY_KEY
 from fedlap.transport.middleware import create_error_response
 from fedlap.transport.server import create_response, get_identity, read_message
 
+_LOST_INDEX_RETRY_SECONDS = 2.0
 _NO_AGGREGATOR_RETRY_SECONDS = 1.0
 _YOUNG_OBJECT_THRESHOLD = 10_000
 
@@ -132,11 +133,14 @@ class Coordinator:
 
     async def _lead(self, leadership: Leadership) -> None:
         synchronise_clock()
-        salvage = await self._blobs.load_state(leadership.payload)
-        state = await complete_job_records(salvage.state, self._blobs)
+        try:
+            state = await self._blobs.codec.decode_state(leadership.payload)
+        except NotFoundError:
+            # Every peer lacks the index blob too, so an immediate successor would also fail.
+            await run_until_first_exit(asyncio.sleep(_LOST_INDEX_RETRY_SECONDS), leadership.wait_until_lost())
+            raise
+        state = await complete_job_records(state, self._blobs)
         store = StateStore(leadership, self._blobs, state, self._node.verifier.is_revoked)
-        if salvage.errors:
-            await store.rewrite_state()
         job_count = self._node.config.retained_job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.
         if list_expired_ids(store.state, job_count) and await self._space.is_any_disk_full(store.state):

@@ -7,10 +7,9 @@ import logging
 from collections.abc import Iterable
 
 from fedlap.coordinator.state.encoding import StateCodec
-from fedlap.coordinator.state.salvage import Salvage, salvage_state
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.encoding import compute_digest, decode_message
-from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError, UnavailableError
+from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import ManifestChain
@@ -77,43 +76,6 @@ class LocalBlobs(ReplicaBlobs):
             if self.is_live(digest := compute_digest(data)) and not self.store.has_blob(digest):
                 self.store.write_blob(data)
                 logger.warning("index blob %s had no intact copy, and is rewritten from memory", digest)
-
-    async def load_state(self, payload: bytes | None) -> Salvage:
-        """Decode a leader's record. Of what lost index blobs held, give up only the jobs' statistics."""
-        with contextlib.suppress(NotFoundError):
-            return Salvage(await self.codec.decode_state(payload))
-        salvage = await salvage_state(payload, self._read_unless_lost, self._obtain_blob)
-        summary = f"no coordinator has an intact copy of index blob {' or '.join(salvage.errors)}"
-        if salvage.service_losses:
-            raise NotFoundError(
-                f"{summary}, without which {'; '.join(salvage.service_losses)}: "
-                "see docs/runbook.md#a-disk-is-corrupt"
-            )
-        if salvage.errors:
-            logger.error("%s: %s", summary, "; ".join(salvage.job_losses) or "its entries are rebuilt")
-        return salvage
-
-    async def _read_unless_lost(self, digest: str) -> bytes:
-        try:
-            return await self.read_blob(digest)
-        except NotFoundError as error:
-            await self._require_loss(digest, error)
-            raise
-
-    async def _obtain_blob(self, digest: str) -> bool:
-        """Return whether any replica has `digest`. A record cannot add a blob that none has."""
-        try:
-            if not await asyncio.to_thread(self.store.has_blob, digest):
-                await self.ensure_blob(digest)
-        except NotFoundError as error:
-            await self._require_loss(digest, error)
-            return False
-        return True
-
-    async def _require_loss(self, digest: str, error: NotFoundError) -> None:
-        """A read error can be transient, so it must not cost data."""
-        if await asyncio.to_thread(self.store.may_have_intact_copy, digest):
-            raise UnavailableError(f"the only copy of blob {digest} is unreadable") from error
 
     def is_live(self, digest: str) -> bool:
         return self._replication.is_blob_live(digest)

@@ -33,10 +33,7 @@ def read_salvage(record: Record, *stores: BlobStore) -> Salvage:
     async def read_blob(digest: str) -> bytes:
         return next((store for store in stores if store.verify_blob(digest)), stores[0]).read_blob(digest)
 
-    async def assume_blob(digest: str) -> bool:
-        return True
-
-    return _run_coroutine(salvage_state(record.payload, read_blob, assume_blob))
+    return _run_coroutine(salvage_state(record.payload, read_blob))
 
 
 def _run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:

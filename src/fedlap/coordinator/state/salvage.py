@@ -1,6 +1,8 @@
 """What remains of a record's state without the index blobs that have no intact copy.
 
 A segment names only its predecessor, so a log keeps the entries after its last lost segment.
+Only a backup or a restore may use the result. A leader must not commit it: the replicas would delete the
+blobs that it omits, although a lost index blob can return from an unreadable disk or from a backup.
 """
 
 from collections.abc import Awaitable, Callable
@@ -10,7 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from fedlap.coordinator.state.encoding import StateCodec, decode_other_jobs_digest
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState, interrupt_job
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import FedlapError, IntegrityError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
@@ -45,10 +47,7 @@ class Salvage:
         return self.service_losses + self.job_losses
 
 
-async def salvage_state(
-    payload: bytes | None, read_blob: BlobReader, has_blob: Callable[[str], Awaitable[bool]]
-) -> Salvage:
-    """Decode `payload`. A rebuilt `permanent_blobs` has only the digests for which `has_blob` is true."""
+async def salvage_state(payload: bytes | None, read_blob: BlobReader) -> Salvage:
     salvage = Salvage()
 
     async def read_index(digest: str) -> bytes:
@@ -65,9 +64,7 @@ async def salvage_state(
         _truncate_service_logs(salvage)
         for job in salvage.state.jobs:
             try:
-                salvage.state = salvage.state.replace_job(
-                    await _repair_job(salvage, job, read_blob, has_blob)
-                )
+                salvage.state = salvage.state.replace_job(await _repair_job(salvage, job, read_blob))
             except (IntegrityError, NotFoundError):
                 salvage.service_losses.append(f"{job.job_id} is left out")
                 jobs = tuple(item for item in salvage.state.jobs if item is not job)
@@ -94,9 +91,7 @@ def _truncate_service_logs(salvage: Salvage) -> None:
         salvage.state = replace(state, ended_job_ids=Log([*unlisted_ids, *state.ended_job_ids]))
 
 
-async def _repair_job(
-    salvage: Salvage, job: JobRecord, read_blob: BlobReader, has_blob: Callable[[str], Awaitable[bool]]
-) -> JobRecord:
+async def _repair_job(salvage: Salvage, job: JobRecord, read_blob: BlobReader) -> JobRecord:
     """Both logs of digests follow from the manifests, each of which names its parent."""
     if _has_lost_segment(salvage, job.manifest_digests) or _has_lost_segment(salvage, job.permanent_blobs):
         manifests, digest = dict[str, Manifest](), job.manifest_digests[-1]
@@ -105,15 +100,9 @@ async def _repair_job(
             digest = manifests[digest].parent
         descriptor = decode_message(await read_blob(digest), JobDescriptor)
         blobs = [digest, *_list_content_blobs(descriptor, list(reversed(manifests.values())))]
-        job = replace(
-            job,
-            manifest_digests=BlobLog(reversed(manifests)),
-            permanent_blobs=BlobLog([item for item in blobs if await has_blob(item)]),
-        )
+        job = replace(job, manifest_digests=BlobLog(reversed(manifests)), permanent_blobs=BlobLog(blobs))
     if _has_lost_segment(salvage, job.history):
         loss = f"lacks the statistics of rounds 1 to {job.history[0].round - 1}"
-        if not job.has_ended:  # A runner indexes `history` by round.
-            job = interrupt_job(job, "the service, because its statistics are damaged")
         salvage.job_losses.append(f"{job.job_id} {loss}")
         job = replace(job, history=Log(job.history), losses=(*job.losses, loss))
     return job

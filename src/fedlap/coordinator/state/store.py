@@ -54,7 +54,7 @@ class StateStore:
         state: ServiceState,
         is_revoked: Callable[[Identity], bool] = lambda identity: False,
     ) -> None:
-        """`state` is that of `leadership.payload`. `is_revoked` knows the published revocations."""
+        """`state` is the decoded `leadership.payload`. `is_revoked` knows the published revocations."""
         self._is_revoked = is_revoked
         self._latest_revocations: set[str] = set()
         """The owner of the list publishes each addition before it commits the next."""
@@ -158,13 +158,8 @@ class StateStore:
             if self._is_revoked(identity) or self._latest_revocations.intersection(keys):
                 raise RejectedTokenError(identity, "revoked")
 
-    async def rewrite_state(self) -> None:
-        """Commit a salvaged `state` with all its index blobs. Call this before the first update."""
-        await self._write_state(replace(self.state, unlogged_entry_count=0), is_salvaged=True)
-
-    async def _write_state(self, state: ServiceState, *, is_salvaged: bool = False) -> None:
-        is_stored = (lambda digest: False) if is_salvaged else self._blobs.is_live
-        encoded = self._blobs.codec.encode_state(state, is_stored)
+    async def _write_state(self, state: ServiceState) -> None:
+        encoded = self._blobs.codec.encode_state(state, self._blobs.is_live)
         await asyncio.gather(*map(self._blobs.write_blob, encoded.new_indexes))
         await self._leadership.write(encoded.payload, encoded.blobs, encoded.indexes)
         _log_latest_entries(state)

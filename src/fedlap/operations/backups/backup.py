@@ -101,7 +101,7 @@ def create_backup(
     Raise ConflictError after saving it if another coordinator has committed more, or if no majority answers.
     `is_offline` states that the others are stopped or lost. So does `includes_unconfirmed`, which saves the
     latest record even if no majority may have accepted it. A damaged blob of the coordinator raises an error
-    after the rest is saved, unless that would replace a saved job or version.
+    after the rest is saved, unless that would drop anything that is already saved.
     Without `verifies_all`, the blobs that were saved before are verified for only a second, in rotation.
     """
     config = _load_coordinator_config(node_directory)
@@ -134,8 +134,7 @@ def create_backup(
             if missing_blob_errors.issuperset(new_errors):
                 break
             missing_blob_errors.update(new_errors)
-        keeps_jobs = saved and _includes_jobs(replace(copy.state, ended_job_ids=Log()), saved)
-        if not keeps_jobs or (current.service_losses and saved != ServiceState()):
+        if copy.errors and not (saved and _preserves_saved_data(copy.state, current, saved)):
             copy.raise_errors(
                 f"{backup_directory} is left unchanged. Back up another coordinator, or into a new directory"
             )
@@ -272,6 +271,20 @@ def _includes_jobs(state: ServiceState, saved: ServiceState) -> bool:
         list(jobs[old.job_id].manifest_digests[: len(old.manifest_digests)]) == list(old.manifest_digests)
         if old.job_id in jobs
         else old.job_id in ended_job_ids
+        for old in saved.jobs
+    )
+
+
+def _preserves_saved_data(state: ServiceState, source: Salvage, saved: ServiceState) -> bool:
+    """Return whether `state`, the copy of a damaged `source`, has every job, blob and statistic of `saved`.
+
+    A saved blob that failed verification counts too, because a read error can be transient.
+    """
+    if source.service_losses:
+        return saved == ServiceState()
+    return _includes_jobs(replace(state, ended_job_ids=Log()), saved) and all(
+        set(old.permanent_blobs) <= set((job := state.get_job(old.job_id)).permanent_blobs)
+        and {summary.round for summary in old.history} <= {summary.round for summary in job.history}
         for old in saved.jobs
     )
 
