@@ -30,6 +30,7 @@ class AggregatorMetrics:
         registry.register(_VersionCollector(state))
         self.upload_replies = create_counter("upload_replies", "Upload replies by status.", "status")
         self.upload_refusals = create_counter("upload_refusals", "Refused uploads by reason.", "reason")
+        self.upload_refusals.labels("overloaded")  # An alert's rate needs the series from the start.
         self.upload_bytes = create_counter("upload_bytes", "Payload bytes spooled.")
         self.downloads = create_counter("downloads", "Download requests by kind.", "kind")
         self.worker_check_ins = create_counter(
