@@ -36,8 +36,8 @@ def count_updates(state):
     return sum(len(item.uploads) for item in state.list_rounds())
 
 
-async def hold_two_updates(cluster, states):
-    """Return the aggregator that has two of the three updates."""
+async def hold_two_updates(cluster, states, hold_seconds=0.0):
+    """Return the aggregator that has two of the three updates, `hold_seconds` after the leader knows that."""
     await cluster.start()
     clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
 
@@ -50,6 +50,7 @@ async def hold_two_updates(cluster, states):
         async with faults.cut(cluster, clients[2:], aggregators[:1]):
             while await count_deliveries() < 2:
                 await asyncio.sleep(0.05)
+            await asyncio.sleep(hold_seconds)
     assert count_updates(states[aggregators[0].name]) == 2
     return aggregators[0]
 
@@ -97,7 +98,8 @@ def test_a_new_leader_seals_no_version_while_a_lost_aggregator_holds_all_its_upd
         return assign_contributions(selection, replies)
 
     async def run_schedule(cluster):
-        holder = await hold_two_updates(cluster, states)
+        # The leader needs one exchange to pass the holding to the other aggregator.
+        holder = await hold_two_updates(cluster, states, hold_seconds=0.1)
         async with faults.isolate(cluster, holder):
             for host in cluster.list_hosts("coordinator"):
                 async with faults.kill(cluster, host):

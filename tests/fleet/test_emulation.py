@@ -93,7 +93,9 @@ async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again
     ],
 )
 async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defect):
-    job = MaskedJob(PARAMETER_COUNT, update_rms=SYNTHETIC_UPDATE_RMS)
+    job = MaskedJob(
+        PARAMETER_COUNT, update_rms=SYNTHETIC_UPDATE_RMS, **{"upload_bits": width} if width else {}
+    )
     original, scheme, terms = create_payload(job, is_masked, width=width)
     payload = await create_defective_payload(original, defect, is_masked)
     data = b"".join([bytes(part) async for part in iterate_payload(payload)])
