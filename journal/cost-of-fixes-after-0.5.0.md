@@ -1,15 +1,54 @@
 # What the fixes after 0.5.0 cost together
 
-52950b07 (0.5.0) and e0cc848d ran alternately, three times each without a warm-up run, on an otherwise idle virtual machine with 32 AMD EPYC cores. Nothing was tuned.
-e0cc848d has the fixes of the clients' tensors and state, revocation, privacy statements, backups and aggregators. It lacks those of downloads, of the allocation of clients and most of replication.
+**With 200 MB blocks, the servers need twice the CPU time per update: 0.71 s instead of 0.35 s, against a goal of 0.30 s.**
+
+In each comparison, 52950b07 (0.5.0) and a commit with fixes ran alternately, three times each without a warm-up run, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+Nothing was tuned. Each commit ran under its own emulator, and every run passed the audit.
+
+A cell lists the runs in order, and bold marks a missed goal. "Change" compares the medians. "Host wait" is how long the machine's cores waited for their host.
+Figures that the commands do not print come from `runs/NAME/report.json`.
+
+## `large_blocks`
+
+Both commits ran 4 of the 6 rounds, because six full runs and the installations might have exceeded the hour available. All runs were masked and shaped, and had epsilon 8.
+
+```sh
+python benchmarks/run_scenarios.py large_blocks --set rounds=4 --key commit_seconds.p50 --key round_seconds.max
+```
+
+| `large_blocks`, 4 of 6 rounds | Goal | 52950b07 | 1b94fb63 | Change |
+|---|---|---|---|---|
+| Server CPU per update, s | 0.30 | **0.351**, 0.294, **0.423** | **0.719, 0.679, 0.709** | +102% |
+| `effective_ratio` | | 1.136, 1.146, 1.200 | 1.172, 1.163, 1.171 | +0.025, within the old range |
+| `counted_work` | 0.95 | 1, 1, 0.985 | 0.9996, 0.9985, 0.9974 | -0.0015 |
+| Median commit, s | | 2.69, 1.72, 3.11 | 3.50, 2.16, 2.51 | -7%, within the old range |
+| Longest commit, s | | 3.37, 1.90, 4.73 | 5.28, 4.04, 4.38 | +30%, within the old range |
+| Median `unmask` step, s | | 0.67, 0.38, 0.93 | 1.90, 0.80, 1.13 | +70% |
+| Longest `unmask` step, s | | 0.89, 0.44, 1.10 | 3.72, 2.53, 2.74 | +207% |
+| Longest round, s | | 61.7, 63.1, 77.1 | 63.8, 61.9, 60.5 | -2% |
+| Peak RSS of an aggregator, MiB | 768 | 534, 522, 536 | 534, 540, 520 | 0% |
+| Peak RSS of a coordinator, MiB | 1,024 | 607, 613, 626 | 629, 604, 608 | -1% |
+| CPU of the aggregators, s | | 184, 146, 214 | 344, 326, 339 | +84% |
+| CPU of the key holders, s | | 74, 70, 94 | 227, 219, 225 | +204% |
+| CPU of the coordinators, s | | 45, 38, 50 | 46, 41, 45 | 0% |
+| CPU of the emulated fleet, s | | 855, 796, 966 | 874, 847, 858 | 0% |
+| Host wait, s | | 198, 18, 1,879 | 23, 23, 186 | |
+
+The host was busier during the runs of 52950b07, above all the third, so the medians probably understate the cost. In the second pair, both met a quiet host:
+the CPU time per update rose by 131%, the median commit by 26% and the ratio by 0.017.
+
+**The likely cause is 124e9888, whose [range check sums every word](bugs/r6-D6-unsampled-values.md).** It adds one pass over each update at the aggregator and one at the key holders' leader.
+Those two roles rose by almost the same amount, 155 and 151 s, or about 0.18 s per update each, and the other roles did not rise. Neither a profile nor a run with `range_check = "sampled"` confirms it.
+
+## `uniform`
 
 ```sh
 python benchmarks/run_scenarios.py uniform --key server_cpu_seconds_per_update --key commit_seconds.p50
 ```
 
-A cell lists the runs in order. Every run met the scenario's goals and passed the audit.
+e0cc848d has the fixes of the clients' tensors and state, revocation, privacy statements, backups and aggregators. It lacks those of the range check, of downloads, of the allocation of clients and most of replication.
 
-| `uniform` | Goal | 52950b07 | e0cc848d | Change of the median |
+| `uniform` | Goal | 52950b07 | e0cc848d | Change |
 |---|---|---|---|---|
 | `effective_ratio` | 1.02 | 1.020, 1.011, 1.011 | 1.017, 1.013, 1.016 | +0.005, within the old range |
 | `counted_work` | 0.99 | 1, 1, 1 | 1, 1, 1 | 0 |
@@ -17,4 +56,7 @@ A cell lists the runs in order. Every run met the scenario's goals and passed th
 | Server CPU per update, ms | | 59, 60, 57 | 66, 60, 61 | +4% |
 | Median commit, ms | | 229, 234, 219 | 275, 227, 244 | +7% |
 
-`large_blocks` has not been compared. Each file in [bugs](bugs/README.md) has its own fix's cost in availability and formats.
+## Not measured
+
+- `large_blocks` at its full length, or at a commit after 1b94fb63.
+- No run attributes a cost to one fix. Each file in [bugs](bugs/README.md) has its own fix's cost in availability and formats.
