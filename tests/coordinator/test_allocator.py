@@ -310,3 +310,14 @@ def test_clients_that_fail_in_both_jobs_rarely_interrupt_the_stronger_one():
         refuse_updates(fleet, fleet.add_job(job_id, 4, min_count=4), {"en-US-6", "en-US-7"})
         fleet.run_check_ins(1)
     assert count_new_versions(fleet, 3000)[0] > 2850
+
+
+@pytest.mark.xfail(strict=True, reason="the failing job exchanges its clients for the healthy job's")
+@pytest.mark.parametrize("priority", [0.01, 1])
+def test_a_job_whose_clients_are_all_silent_leaves_a_healthy_job_its_minimum(priority):
+    fleet = Fleet(8)
+    healthy = fleet.add_job("healthy", 4, min_count=4)
+    fleet.run_check_ins(1)
+    refuse_updates(fleet, fleet.add_job("silent", 4, min_count=4, priority=priority), set(fleet.check_ins))
+    assert count_new_versions(fleet, 3000) == [3000, 0]
+    assert not healthy.withdrawn_ids

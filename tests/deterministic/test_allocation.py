@@ -23,11 +23,14 @@ from tests.support import trainer
 
 SETTINGS = Settings(rounds=3, train_seconds=4.0, client_count=4, aggregator_count=1)
 FAULTS = ("load_error", "hung_load", "hung_round")
+DELAYS = ("slow_load", "slow_step")
+DELAY_SECONDS = 100
+"""Above three of a tiny model's timeouts."""
 
 
 @pytest.fixture
 def client_faults(monkeypatch):
-    """Return a dict from (client index, job id) to one of FAULTS, which the clients then have."""
+    """Return a dict from (client index, job id) to one of FAULTS or DELAYS, which the clients then have."""
     faults, job_ids = {}, {}
 
     async def load_model(learner, job, *arguments, load_model=VirtualTimeLearner.load_model):
@@ -37,11 +40,16 @@ def client_faults(monkeypatch):
                 raise ValueError("planted")
             case "hung_load":
                 await asyncio.Event().wait()
+            case "slow_load":
+                await asyncio.sleep(DELAY_SECONDS + learner._settings.index * 3)
         return await load_model(learner, job, *arguments)
 
     async def train_round(learner, plan, train_round=VirtualTimeLearner.train_round):
-        if faults.get((learner._settings.index, job_ids[learner])) == "hung_round":
-            await asyncio.Event().wait()
+        match faults.get((learner._settings.index, job_ids[learner])):
+            case "hung_round":
+                await asyncio.Event().wait()
+            case "slow_step":
+                await asyncio.sleep(DELAY_SECONDS + learner._settings.index * 3)
         return await train_round(learner, plan)
 
     monkeypatch.setattr(VirtualTimeLearner, "load_model", load_model)
@@ -194,6 +202,37 @@ def test_two_jobs_exchange_the_clients_that_fail_in_only_one(seed, fault, client
 
     client_faults |= {(index, OTHER_ID): fault for index in random.Random(seed).sample(range(6), 3)}
     run_checked_simulation(run_schedule, seed, client_count=6)
+
+
+@pytest.mark.xfail(strict=True, reason="another job takes the slow clients")
+@pytest.mark.parametrize("delay", DELAYS)
+@pytest.mark.parametrize("client_count", [6, 10])
+def test_a_slow_job_starts_beside_a_healthy_one(client_count, delay, client_faults):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=client_count)
+        await cluster.start_clients()
+        await cluster.wait_for_version(1)
+        await cluster.start_concurrent_job(OTHER_ID, min_updates=3, clients_per_round=3)
+        await cluster.wait_for_version(1, 1.8 * DELAY_SECONDS, OTHER_ID)
+
+    client_faults |= {(index, OTHER_ID): delay for index in range(client_count)}
+    run_checked_simulation(run_schedule, client_count=client_count)
+
+
+@pytest.mark.xfail(strict=True, reason="another job takes the slow clients")
+@pytest.mark.parametrize("delay", DELAYS)
+def test_two_slow_jobs_start_together(delay, client_faults):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        for job_id in (JOB_ID, OTHER_ID):
+            await cluster.start_concurrent_job(job_id, min_updates=3, clients_per_round=3)
+        await cluster.start_clients()
+        await cluster.wait_for_version(1, 1.5 * DELAY_SECONDS)
+        await cluster.wait_for_version(1, 0.3 * DELAY_SECONDS, OTHER_ID)
+
+    client_faults |= {(index, job_id): delay for index in range(6) for job_id in (JOB_ID, OTHER_ID)}
+    run_checked_simulation(run_schedule, client_count=6)
 
 
 def test_dead_clients_do_not_make_a_job_feasible(withdrawals):
