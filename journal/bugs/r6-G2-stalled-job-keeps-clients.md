@@ -32,4 +32,4 @@ One table of all clients would have replaced each scheduler's. The allocator alr
 It now has an outage, with the timing and assertions of 0.5.0, for which a job in an outage takes no client. A separate test bounds what a job takes that stalls without a known cause. All scripts pass, with each cause of the first.
 
 **Cost.** A job that cannot commit holds or takes clients for 30 to 70 s with short rounds, or for up to nine periods, and again at each retry. A full spool, a budget shortage and load errors
-used to block it at once. While jobs compete, a load or a first step that is silent for longer than the timeout succeeds only in a retry. A new leader forgets the backoffs. No format changed.
+used to block it at once. If another job lacks its minimum, a load or a first step that is silent for longer than the timeout succeeds only in a retry. A new leader forgets the backoffs. No format changed.

@@ -5,6 +5,7 @@ the eligible jobs in the order of their claims. A job that idle clients do not f
 another job has a weaker claim. A job without progress has the weakest. See journal/concurrent-jobs.md.
 """
 
+import heapq
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
@@ -166,6 +167,13 @@ class _Claimant:
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [item for item in self.job.clients.values() if now <= min(item.present_until, item.task_end)]
 
+    def list_reserved_ids(self, now: float) -> set[str]:
+        """Return the min_count longest-invited clients, while one of them may be in a slow load or step."""
+        min_count = self.demand.min_count
+        clients = heapq.nsmallest(min_count, self.list_present_clients(now), key=lambda item: item.invited_at)
+        is_reserved = len(clients) == min_count and self.detector.has_pending_work(clients, now)
+        return {client.client_id for client in clients} if is_reserved else set()
+
     def withdraw_client(self, client_id: str, now: float) -> None:
         """Give the client to another job."""
         self.job.withdraw_client(client_id)
@@ -204,8 +212,6 @@ class _Claimant:
 class _Move(NamedTuple):
     donor: _Claimant
     client: InvitedClient
-    replacement: InvitedClient | None = None
-    """A silent client of the receiver that the donor gets in exchange."""
 
 
 class ClientAllocator:
@@ -341,13 +347,7 @@ class ClientAllocator:
 
     def _take_clients(self, receiver: _Claimant, now: float) -> None:
         detector, min_count = receiver.detector, receiver.demand.min_count
-        moves = self._plan_moves(receiver, (), now)
-        untried_count = sum(move.client.client_id not in receiver.failure_times for move in moves)
-        if receiver.client_count + untried_count < min_count:
-            # A silent client may only be slow, so it leaves only if the minimum requires that.
-            present_clients = receiver.list_present_clients(now)
-            silent_clients = [item for item in present_clients if item.client_id in receiver.silent_ids]
-            moves = self._plan_moves(receiver, silent_clients, now)
+        moves = self._plan_moves(receiver, now)
         if receiver.client_count + len(moves) < min_count:
             if receiver.demand.activity.is_uploading:
                 return  # An upload that saturates a link delays its client's check-ins, so it looks absent.
@@ -360,29 +360,26 @@ class ClientAllocator:
             detector.stop_attempt()
             return
         detector.start_attempt(now)
-        for donor, client, replacement in moves:
+        for donor, client in moves:
             if receiver.offer_invited_client(client, now):
                 donor.withdraw_client(client.client_id, now)
                 detector.has_taken_clients = True
-                if replacement is not None:
-                    # If the donor declines it now, it is offered again at its next check-in.
-                    receiver.withdraw_client(replacement.client_id, now)
-                    donor.offer_invited_client(replacement, now)
 
-    def _plan_moves(
-        self, receiver: _Claimant, replacements: Sequence[InvitedClient], now: float
-    ) -> list[_Move]:
-        """Take from the weakest claim first, and a job's members last, because they lose their round.
-
-        A donor loses nothing by a client for which it gets one of `replacements` that has not failed in it.
-        """
+    def _plan_moves(self, receiver: _Claimant, now: float) -> list[_Move]:
+        """Take from the weakest claim first, and a job's members last, because they lose their round."""
         donors = {job_id: item for job_id, item in self._claimants.items() if item is not receiver}
         candidates: dict[str, list[InvitedClient]] = {}
         silent_moves, failed_moves = list[_Move](), list[_Move]()
+        # Two jobs with slow loads would otherwise discard each other's.
+        is_starting = receiver.detector.failure_count == 0 and bool(receiver.list_reserved_ids(now))
         for job_id, donor in donors.items():
-            candidates[job_id] = []
+            candidates[job_id], reserved_ids = [], donor.list_reserved_ids(now)
+            is_stalled = donor.is_blocked or donor.is_infeasible
             for client in (item for item in donor.list_present_clients(now) if receiver.can_use(item.report)):
-                is_silent = client.client_id in donor.silent_ids
+                is_reserved = client.client_id in reserved_ids
+                is_silent = client.client_id in donor.silent_ids or (is_reserved and is_stalled)
+                if is_starting and is_reserved and (is_silent or client.pace is None):
+                    continue
                 if client.client_id in receiver.failure_times and (is_silent or donor.is_blocked):
                     failed_moves.append(_Move(donor, client))
                 elif is_silent:
@@ -396,17 +393,9 @@ class ClientAllocator:
                     item.reported_at,
                 )
             )
-        # A client that is silent in its job costs that job nothing, but is tried only for a minimum.
+        # A silent client, or a stalled job's reserved one, may only be slow, so it moves only for a minimum.
         missing_count = max(receiver.demand.min_count - receiver.client_count, 0)
         moves = silent_moves[:missing_count]
-        for replacement in replacements:
-            for job_id, donor in donors.items():
-                clients = candidates[job_id]
-                is_untried = bool(clients) and clients[-1].client_id not in receiver.failure_times
-                is_useful = replacement.client_id not in donor.failure_times
-                if is_untried and is_useful and donor.can_use(replacement.report):
-                    moves.append(_Move(donor, clients.pop(), replacement))
-                    break
         counts = {
             job_id: donor.supply_count - donor.count_retained_failures(receiver)
             for job_id, donor in donors.items()

@@ -83,6 +83,19 @@ class StallDetector:
             and not (client.was_assigned and self.activity.is_uploading)
         }
 
+    def has_pending_work(self, clients: Collection[InvitedClient], now: float) -> bool:
+        """Return whether one of `clients` has yet to end its load or first step, or has worked recently."""
+        if self.activity.has_outage:
+            return False
+        lagging_ids = {client.client_id for client in self.activity.lagging_clients}
+        min_time = now - self.activity.timeout_seconds
+        return any(
+            client.worked_at + client.pace.train_seconds > min_time
+            if client.pace
+            else client.worked_at > min_time or client.client_id in lagging_ids
+            for client in clients
+        )
+
     def record_activity(self, activity: JobActivity, clients: Collection[InvitedClient], now: float) -> None:
         has_committed, self.activity = activity.latest_version > self.activity.latest_version, activity
         if has_committed:
