@@ -402,6 +402,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [K49: the loss of a site's bandwidth cost up to more than a round](r6-K49-slow-site-round.md)
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
 - [new: a client that stopped during a PyTorch call ended with SIGABRT](r6-new-abort-at-exit.md)
+- [new: a change of the chat file ended a round at the memorisation guard's evaluation](r6-new-append-ends-round.md)
 - [new: an application with the client on a daemon thread ended with SIGABRT](r6-new-background-client-aborts-exit.md)
 - [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
 - [New: cancelling the middle job of a chain admitted two jobs on one budget](r6-new-chain-releases-reservation.md)
@@ -414,14 +415,18 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a damaged audit segment blocked the merge of a key holder's intact costs](r6-new-damaged-audit-log-blocks-merge.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [New: a certain majority of losses that are not finite did not pause a job with a withheld set](r6-new-diverged-majority-with-withheld-set.md)
+- [new: the documented export of a delta was refused after that of the same GGUF file](r6-new-documented-delta-export.md)
 - [New: `verify` and `apply` of 0.5.0 refuse an intact export of this release](r6-new-earlier-verifier-refuses-export.md)
 - [New: after the restore of a 0.5.0 backup without jobs, a signed cumulative epsilon omitted a job without noise](r6-new-empty-record-hides-earlier-jobs.md)
 - [New: a coordinator that filled an empty disk did not rejoin after an expiry](r6-new-empty-replica-keeps-expired-blobs.md)
 - [New: with the engine in a private job, a background client delayed its application's exit by 30 s](r6-new-engine-discards-exit.md)
+- [new: an evaluation job's sample ignored `round_seconds`](r6-new-evaluation-round-seconds.md)
 - [New: the test of evictions depended on the order in which the aggregators started](r6-new-eviction-test-depends-on-start-order.md)
+- [New: a job whose clients were all silent took every client of a healthy job](r6-new-exchange-takes-healthy-clients.md)
 - [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
 - [new: the signing certificate expired without an alert, and exports then failed `verify`](r6-new-expired-signing-certificate.md)
 - [New: an expiry deleted the evidence for the cumulative epsilon](r6-new-expiry-deletes-evidence.md)
+- [new: `job export --data` evaluated the base with another chat template](r6-new-export-base-template.md)
 - [new: with full disks, an export failed and left the cluster without a leader](r6-new-export-from-full-disks.md)
 - [new: a GGUF export failed with the error of an earlier export's rebuild](r6-new-export-gets-earlier-rebuild-error.md)
 - [An export under `flock DIRECTORY` hung](r6-new-export-hangs-under-flock.md)
@@ -441,6 +446,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: the gain's 95% interval was too narrow for a few clients with uneven chats](r6-new-interval-of-uneven-chats.md)
 - [new: an issuer's fast clock ended every client, or shrank a job's plan, and no status said so](r6-new-issuer-clock.md)
 - [new: the JavaScript client erased a charge at a change of job](r6-new-javascript-ledger-copies.md)
+- [New: a leader's salvage of a lost index blob deleted intact data](r6-new-leader-salvage.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
 - [New: one flipped bit in a job's history blocked every backup, and every job after a restart](r6-new-lost-index-blob.md)
 - [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
@@ -452,6 +458,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: a change of job after a restart deleted a partial base download](r6-new-paused-job-loses-partial-base.md)
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
 - [New: a job of format 6 was planned on the budgets of clients that cannot read it](r6-new-plan-counts-clients-of-another-format.md)
+- [New: a plan ignored the total remainder of 0.5.0 clients](r6-new-plan-ignores-old-remainder.md)
 - [new: one slow step changed a private client's schedule](r6-new-probe-shows-overdue-call.md)
 - [New: a background client with PyTorch still aborted its application at the exit](r6-new-pytorch-destructors-abort-exit.md)
 - [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
@@ -459,7 +466,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a recovery waited for a silent source's timeout on every blob](r6-new-recovery-keeps-asking-silent-source.md)
 - [New, open: a replica that is slower than the commits does not rejoin](r6-new-recovery-slower-than-commits.md)
 - [New: a job whose range checks were refused kept every client](r6-new-refused-checks-starve-jobs.md)
-- [New: a job was starved beside another if some clients failed only in it](r6-new-refused-updates-starve-job.md)
+- [New: a job is starved beside another if some clients fail only in it (open)](r6-new-refused-updates-starve-job.md)
 - [New: a rehearsal omitted the clients without chats of the job's periods](r6-new-rehearsal-inactive-clients.md)
 - [New: with clients of 0.5.0, version 1's gain was stated as a later version's](r6-new-repeated-difference-as-later-gain.md)
 - [new: one stale update caused two resyncs of its block](r6-new-repeated-resync.md)
@@ -472,12 +479,15 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
 - [New: `processor_starved` stayed in the status after the load and the job had ended](r6-new-shortage-never-ends.md)
+- [new: an evaluation of fewer periods than the job's used trained chats (partly fixed)](r6-new-shorter-period-evaluation.md)
 - [New: a single coordinator stopped renewing its own lease in the simulation](r6-new-single-coordinator-lease.md)
 - [New: status did not name the hung disk of a single coordinator or key holder](r6-new-single-replica-hides-hung-disk.md)
+- [New: a job with a slow load or first step did not start beside another](r6-new-slow-load-loses-clients.md)
 - [New: a job lost its clients while its last upload still advanced](r6-new-slow-upload-taken-for-stall.md)
 - [New: `FedlapSpoolNearlyFull` was silent while one job's uploads were shed](r6-new-spool-alert-ignores-quotas.md)
 - [New: `job status` did not name a key holder's lost cost ledger](r6-new-status-omits-lost-ledger.md)
 - [new: a kept partial download filled the disk, and the next download started again](r6-new-suspended-body-fills-disk.md)
+- [New: a suspension that ended near the collection time sent zeros at the full cost](r6-new-suspension-races-with-collection.md)
 - [New: the stated pause threshold was false for a job that was still learning](r6-new-threshold-of-a-learning-job.md)
 - [new: a seeded GGUF file on a disconnected file system ended the client](r6-new-unreachable-seed.md)
 - [New: a plain update could have more bits than `upload_bits`](r6-new-update-above-upload-bits.md)
