@@ -36,6 +36,18 @@ async def test_private_job_with_another_workload_has_its_own_pace(tmp_path, sett
     assert seconds == pytest.approx(LOCAL_STEPS * 1.0, abs=0.01)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the tensors identify a model")
+@use_virtual_clock
+async def test_private_job_with_another_configuration_has_its_own_pace(tmp_path):
+    async with load_client(tmp_path, trainer := MeasuredTrainer(0.5, 0.5)) as client:
+        layout = client.job.layout
+        assets = (*layout.assets, replace(layout.assets[0], file_name="other.json"))
+        client.job = replace(client.job, layout=replace(layout, assets=assets))
+        seconds = await measure_next_round(client, trainer)
+
+    assert seconds == pytest.approx(LOCAL_STEPS * 1.0, abs=0.01)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new workload is measured under the load")
 @use_virtual_clock
 async def test_load_during_the_first_measurement_of_a_workload_does_not_set_its_pace(tmp_path):

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from fedlap.client import events
 from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import CheckInReply, JobAnnouncement
+from fedlap.protocol.job import Comparison
 from tests.client.machine import Driver, create_chain
 from tests.client.test_concurrent_jobs import confirm_receipt, invite_client
 
@@ -68,15 +69,29 @@ def test_client_installs_the_final_version_if_its_job_ends_without_it(is_refused
     install_final_version(driver)
 
 
-def test_client_installs_the_final_version_of_a_job_that_ended_during_another():
+def finish_second_job_after_the_first(**fields):
     driver = Driver(create_chain(0), stop_after_job=True).start()
     driver.announce(0, {1: None})
     driver.train_round()
     confirm_receipt(driver)
-    invite_client(driver, create_chain(0, job_id="second"))
+    descriptor = replace(create_chain(0, job_id="second").descriptor, **fields)
+    invite_client(driver, create_chain(0, descriptor=descriptor))
     driver.announce(0, position=(9, 0), open_job_ids=("second",))
     driver.announce(0, is_finished=True, position=(9, 0))
-    install_final_version(driver)
+    return driver
+
+
+def test_client_installs_the_final_version_of_a_job_that_ended_during_an_evaluation():
+    blocks = create_chain(0).manifests[0].blocks
+    comparison = Comparison(baseline="job@0", candidate="job@0", baseline_blocks=blocks, stripe_count=1)
+    install_final_version(finish_second_job_after_the_first(comparison=comparison))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every ended job is reopened")
+def test_client_keeps_the_model_of_the_training_job_that_ended_last():
+    driver = finish_second_job_after_the_first()
+    assert driver.list_actions(ops.Exit) == [ops.Exit()]
+    assert driver.stored_job.chain.descriptor.job_id == "second"
 
 
 def test_client_fails_if_the_final_version_of_its_job_is_unavailable():
