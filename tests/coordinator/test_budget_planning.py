@@ -449,7 +449,6 @@ async def test_a_job_does_not_start_on_the_budgets_of_clients_that_cannot_read_i
     assert "the 2 clients that have checked in" in scheduler.reason.message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other clients count as unspent")
 async def test_a_stated_fleet_size_has_the_costs_of_the_clients_that_are_yet_to_be_upgraded():
     async with run_planner_of_large_jobs(enrolled_count=2) as planner:
         first = await planner.run_job("first", released_count=3, range_check="sampled")

@@ -43,13 +43,16 @@ def plan_job(
 
 
 def _plan_masked_job(job: JobDescriptor, reply: PolicyReply, origin: JobDescriptor | None) -> JobDescriptor:
-    """Plan for the clients that can read the job's format, which follows from a first plan for all."""
+    """Plan for the clients that can read the job's format, which follows from a first plan for all.
+
+    A stated fleet_size can include clients that are yet to be upgraded, so their costs count too.
+    """
     planned = add_masking(
         job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys, reply.costs
     )
-    if reply.full_check is None or planned.format_version < FULL_CHECK_FORMAT_VERSION:
+    if reply.full_check is None or job.spec.fleet_size or planned.format_version < FULL_CHECK_FORMAT_VERSION:
         return planned
-    if not reply.full_check.enrolled_count and job.spec.fleet_size is None:
+    if not reply.full_check.enrolled_count:
         raise InvalidInputError(
             f"no eligible client that has checked in can read a job of format {planned.format_version}: "
             'upgrade the clients, or set range_check = "sampled"'

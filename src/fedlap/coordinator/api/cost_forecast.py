@@ -79,7 +79,11 @@ class CostForecast:
     async def predict_for_job(self, job: JobDescriptor, usages: Sequence[JobUsage]) -> PolicyReply:
         account = job.get_guarantee().account
         return await self.predict_costs(
-            account, job.spec.eligibility, job.spec.periods, usages, job.format_version
+            account,
+            job.spec.eligibility,
+            job.spec.periods,
+            usages,
+            0 if job.spec.fleet_size else job.format_version,
         )
 
     async def list_starved_ids(
