@@ -36,7 +36,6 @@ async def test_private_job_with_another_workload_has_its_own_pace(tmp_path, sett
     assert seconds == pytest.approx(LOCAL_STEPS * 1.0, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the tensors identify a model")
 @use_virtual_clock
 async def test_private_job_with_another_configuration_has_its_own_pace(tmp_path):
     async with load_client(tmp_path, trainer := MeasuredTrainer(0.5, 0.5)) as client:

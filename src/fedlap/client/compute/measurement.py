@@ -83,7 +83,7 @@ class FirstMeasurements:
         key = (
             layout.dtype,
             tuple(tuple(tensor.shape for tensor in block.tensors) for block in layout.blocks),
-            tuple(asset.size_bytes for asset in layout.assets if asset.file_name == FROZEN_FILE_NAME),
+            tuple(item.size_bytes if item.file_name == FROZEN_FILE_NAME else item for item in layout.assets),
             *(spec.kind, spec.batch_size, spec.max_length, spec.local_steps, spec.round_seconds),
         )
         first, probe_seconds, garbage_collection_seconds = self._trainer_times.setdefault(
