@@ -320,7 +320,11 @@ export class Client extends EventEmitter {
         await job.model.loadVersion(job.chain.latestVersion);
         return null;
       }
-      if (reply.job.is_finished) [job.isCompleted, this.#finalManifest] = [true, job.chain.manifests.at(-1)];
+      if (reply.job.is_finished) {
+        this.#finalManifest = job.chain.manifests.at(-1);
+        // Its model supersedes those of the other ended jobs.
+        for (const item of this.#jobs.values()) item.isCompleted ||= item === job || !item.isOpen;
+      }
     }
     if (this.#finalManifest && this.#isReleased() && !this.#findEndedJob()) return this.#finalManifest;
     await once(this, "reply");

@@ -81,13 +81,14 @@ def finish_second_job_after_the_first(**fields):
     return driver
 
 
-def test_client_installs_the_final_version_of_a_job_that_ended_during_an_evaluation():
+def test_client_installs_the_final_version_of_a_job_that_ended_during_an_evaluation(monkeypatch):
+    # The driver's jobs are plain, and a policy admits only masked evaluations.
+    monkeypatch.setattr("fedlap.client.state.privacy.find_policy_violation", lambda *arguments: None)
     blocks = create_chain(0).manifests[0].blocks
     comparison = Comparison(baseline="job@0", candidate="job@0", baseline_blocks=blocks, stripe_count=1)
     install_final_version(finish_second_job_after_the_first(comparison=comparison))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every ended job is reopened")
 def test_client_keeps_the_model_of_the_training_job_that_ended_last():
     driver = finish_second_job_after_the_first()
     assert driver.list_actions(ops.Exit) == [ops.Exit()]

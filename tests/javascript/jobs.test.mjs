@@ -206,6 +206,15 @@ for (const isAvailable of [true, false]) {
   });
 }
 
+test("a client returns the final manifest of the job that ended last", OPTIONS, async (context) => {
+  const [job, otherJob] = [createJob("job"), createJob("other")];
+  const service = new Service(context, job, otherJob);
+  await trainRound(service, job, 1, 3);
+  await trainRound(service, otherJob, 0, 1);
+  await service.announce(otherJob, ROUND_COUNT, [], { isFinished: true, open_job_ids: [] });
+  await service.waitUntil(() => service.outcome === "finished other");
+});
+
 for (const lines of ['budget_period = "month"\nbudget_start = 2027-01-01', "future_limit = 1", "max_epsilon = 2 # limit"]) {
   test(`a renewed enrolment with ${JSON.stringify(lines)} forbids a plain job`, OPTIONS, () => {
     const path = `${mkdtempSync("client-")}/enrolment.toml`;

@@ -458,6 +458,8 @@ class ClientMachine:
             if is_finished and not job.privacy.violation:
                 self._completed_digest, self._exit = job.chain.descriptor_digest, ops.Exit()
                 self._report_event(events.JobCompleted(job.chain.descriptor.job_id, job.announced_version))
+                if job.chain.descriptor.comparison is None:  # Its model supersedes those of ended jobs.
+                    self._inactive_jobs.retain_jobs(reply.open_job_ids)
             self._finish_participation(snapshot)
         elif self._check_ins.is_retrying:
             self._check_ins.advance(lambda: self._create_request(snapshot), should_hold=False)
