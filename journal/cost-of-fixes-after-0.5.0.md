@@ -1,6 +1,6 @@
 # What the fixes after 0.5.0 cost together
 
-**With 200 MB blocks, the servers need twice the CPU time per update: 0.71 s instead of 0.35 s, against a goal of 0.30 s.**
+**With 200 MB blocks, the servers need twice the CPU time per update: 0.71 s instead of 0.35 s, against a goal of 0.30 s.** With the small blocks of `uniform` they need 5% more, and every goal holds.
 
 In each comparison, 52950b07 (0.5.0) and a commit with fixes ran alternately, three times each without a warm-up run, on an otherwise idle virtual machine with 32 AMD EPYC cores.
 Nothing was tuned. Each commit ran under its own emulator, and every run passed the audit.
@@ -46,7 +46,17 @@ Those two roles rose by almost the same amount, 155 and 151 s, or about 0.18 s p
 python benchmarks/run_scenarios.py uniform --key server_cpu_seconds_per_update --key commit_seconds.p50
 ```
 
-e0cc848d has the fixes of the clients' tensors and state, revocation, privacy statements, backups and aggregators. It lacks those of the range check, of downloads, of the allocation of clients and most of replication.
+| `uniform`, all 40 rounds | Goal | 52950b07 | c2e1688a | Change |
+|---|---|---|---|---|
+| `effective_ratio` | 1.02 | 1.012, 1.012, 1.008 | 1.013, 1.012, 1.014 | +0.001 |
+| `counted_work` | 0.99 | 1, 1, 1 | 1, 1, 1 | 0 |
+| `training_duty` | 0.97 | 0.999, 0.998, 0.997 | 0.997, 0.998, 0.997 | -0.001 |
+| Server CPU per update, ms | | 60.6, 63.1, 56.0 | 76.1, 63.4, 61.7 | +5%, just above the old range |
+| Median commit, ms | | 231, 227, 222 | 260, 222, 213 | -2% |
+| Longest commit, ms | | 337, 320, 268 | 751, 296, 263 | -7% |
+| Host wait, s | | 0.6, 1.8, 0.1 | 38, 0.2, 0.1 | |
+
+An earlier comparison ran e0cc848d, which has the fixes of the clients' tensors and state, revocation, privacy statements, backups and aggregators. It lacks those of the range check, of downloads, of the allocation of clients and most of replication.
 
 | `uniform` | Goal | 52950b07 | e0cc848d | Change |
 |---|---|---|---|---|
