@@ -48,7 +48,6 @@ async def test_shortage_ends_when_no_round_follows(monkeypatch, period_seconds, 
     assert watch.find_shortage() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median interval is the jobs' offset")
 async def test_shortage_lasts_between_the_rounds_of_two_jobs_that_commit_together(monkeypatch):
     times = SimpleNamespace(wall=0.0)
     clocks = SimpleNamespace(monotonic=lambda: times.wall, process_time=lambda: 0.0)

@@ -6,7 +6,6 @@ and a thread that waits for a lock or for the executor does not lower it, becaus
 
 import contextlib
 import itertools
-import statistics
 import time
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass
@@ -18,6 +17,8 @@ _ROUND_COUNT = 3
 """A pause of the process delays fewer consecutive rounds."""
 _MIN_WALL_SECONDS = 0.25
 _MIN_EXPIRY_SECONDS = 30.0
+_MAX_PERIOD_SECONDS = 3600.0
+"""A longer interval between two rounds is a time without jobs."""
 
 
 @dataclass
@@ -66,7 +67,8 @@ class ProcessorWatch:
         if len(rounds) < _ROUND_COUNT or not all(times.is_starved for times in rounds):
             return None
         end_times = sorted(times.end_time for times in self._rounds.values())
-        period_seconds = statistics.median(end - start for start, end in itertools.pairwise(end_times))
+        intervals = (end - start for start, end in itertools.pairwise(end_times))
+        period_seconds = max((item for item in intervals if item < _MAX_PERIOD_SECONDS), default=0.0)
         if time.monotonic() > end_times[-1] + max(_ROUND_COUNT * period_seconds, _MIN_EXPIRY_SECONDS):
             return None
         wall_seconds = sum(times.wall_seconds for times in rounds)
