@@ -1,7 +1,9 @@
 import json
+from unittest.mock import Mock
 
 import pytest
 
+from fedlap.training.chats import files
 from fedlap.training.chats.files import ChatFile
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.encoding.chat_encoder import ChatEncoder
@@ -82,6 +84,37 @@ def test_a_chat_that_is_deleted_during_a_round_is_not_drawn(tmp_path):
     write_replies(path, ["a", "x", "d"])
 
     assert sorted(map(decode_reply, dataset.draw_batch(9))) == ["a", "d"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NEW: a moved record counts as deleted")
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_deletions_during_a_round_keep_the_chats_at_other_offsets(tmp_path, is_cached):
+    replies = ["x" * length for length in range(1, 41)]
+    dataset = create_dataset(path := write_replies(tmp_path / "chats", replies), max_length=128)
+    held_out = set(list_held_out_replies(dataset))
+    if is_cached:
+        draw_replies(dataset, 99)
+    dataset.start_round(0)
+
+    write_replies(path, [*replies[1:], "new"])
+    first_replies = [decode_reply(example) for example in dataset.draw_batch(5)]
+    write_replies(path, [*replies[10:], "new"])
+    later_replies = [decode_reply(example) for example in dataset.draw_batch(99)]
+    sample = dataset.draw_held_out_examples(10**6, 0, should_refresh=False)
+
+    assert len(first_replies) == 5 and replies[0] not in first_replies
+    assert sorted(later_replies) == sorted(set(replies[10:]) - held_out - set(first_replies))
+    assert sample and set(map(decode_reply, sample)) == held_out & set(replies[10:])
+
+
+def test_deleted_chats_cause_at_most_one_scan_of_the_file(tmp_path, monkeypatch):
+    dataset = create_dataset(path := write_replies(tmp_path / "chats", map(str, range(50))))
+    dataset.start_round(0)
+    monkeypatch.setattr(files, "enumerate_lines", enumerate_lines := Mock(wraps=files.enumerate_lines))
+
+    write_replies(path, ["new"])
+
+    assert dataset.draw_batch(99) == [] and enumerate_lines.call_count <= 1
 
 
 @pytest.mark.parametrize("chat_count", [50, 5000])

@@ -7,8 +7,10 @@ from datetime import datetime
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 from transformers.utils import chat_template_utils
 
+from fedlap.protocol.job import Comparison
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.chats.files import ChatFile, read_chats
 from fedlap.training.chats.held_out import select_held_out_chats
@@ -203,6 +205,19 @@ def test_example_count_of_a_private_job_does_not_show_which_chats_are_held_out(t
     assert trainer.count_examples() == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NEW: only trained examples are counted")
+def test_evaluation_without_noise_counts_held_out_chats(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
+    trainer = ChatTrainer(path := write_questions(tmp_path / "chats.jsonl", HELD_OUT_QUESTIONS[0]))
+    assert job.load_trainer(trainer) == 0
+    comparison = Comparison(baseline="job@0", candidate="job@1", baseline_blocks=(), stripe_count=1)
+    job.descriptor = replace(job.descriptor, comparison=comparison)
+
+    assert job.load_trainer(trainer) == 1 and trainer.evaluate_held_out() > 0
+    write_questions(path)
+    assert trainer.count_examples() == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a chat with another opening is another chat")
 def test_rewritten_first_question_holds_out_no_trained_reply(tmp_path):
     def split_chats(question):
@@ -243,6 +258,24 @@ def test_opening_with_four_continuations_holds_out_no_trained_reply(tmp_path, ch
     _, held_out = split_chats(old_chats + [(f"q{index}", f"new {index}") for index in range(50)])
 
     assert trained and held_out and not trained & held_out
+
+
+@pytest.mark.parametrize(
+    "continuation_count",
+    [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="NEW: an opening alone is counted")), 4],
+)
+def test_continuing_an_unfinished_chat_holds_out_no_trained_reply(tmp_path, continuation_count):
+    def split_chats(chats):
+        records = [{"messages": create_messages(*chat)} for chat in chats]
+        return split_replies(create_dataset(write_records(tmp_path / "chats", records), max_length=256))
+
+    opening = next(item for index in range(100) if not split_chats([item := ("Hi", f"Hello {index}")])[0])
+    chats = [(*opening, "?", f"topic {index % continuation_count}", "?", f"r{index}") for index in range(20)]
+    trained, _ = split_chats([*chats, opening])
+    _, held_out = split_chats([*chats, (*opening, "?", "topic 0")])
+
+    assert not trained & held_out
+    assert trained if continuation_count == 4 else held_out
 
 
 _HAS_NO_HISTORY = pytest.mark.xfail(
