@@ -86,7 +86,6 @@ def test_a_chat_that_is_deleted_during_a_round_is_not_drawn(tmp_path):
     assert sorted(map(decode_reply, dataset.draw_batch(9))) == ["a", "d"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NEW: a moved record counts as deleted")
 @pytest.mark.parametrize("is_cached", [False, True])
 def test_deletions_during_a_round_keep_the_chats_at_other_offsets(tmp_path, is_cached):
     replies = ["x" * length for length in range(1, 41)]

@@ -205,7 +205,6 @@ def test_example_count_of_a_private_job_does_not_show_which_chats_are_held_out(t
     assert trainer.count_examples() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NEW: only trained examples are counted")
 def test_evaluation_without_noise_counts_held_out_chats(tmp_path):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path)
     trainer = ChatTrainer(path := write_questions(tmp_path / "chats.jsonl", HELD_OUT_QUESTIONS[0]))
@@ -260,10 +259,7 @@ def test_opening_with_four_continuations_holds_out_no_trained_reply(tmp_path, ch
     assert trained and held_out and not trained & held_out
 
 
-@pytest.mark.parametrize(
-    "continuation_count",
-    [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="NEW: an opening alone is counted")), 4],
-)
+@pytest.mark.parametrize("continuation_count", [2, 3, 4])
 def test_continuing_an_unfinished_chat_holds_out_no_trained_reply(tmp_path, continuation_count):
     def split_chats(chats):
         records = [{"messages": create_messages(*chat)} for chat in chats]

@@ -177,10 +177,11 @@ class ChatTrainer:
 
         Under a guarantee it counts the chats with a reply, even if they are held out or the template drops
         them: both depend on their text, and the operator sees a count of 0. With periods it is always 1.
+        An evaluation counts the same chats, because it needs no training example.
         """
         if self._job.spec.periods:
             return 1
-        if self._job.guarantee is None:
+        if self._job.guarantee is None and self._job.comparison is None:
             return self.dataset.count_examples()
         self._chat_file.refresh_index()
         return self._chat_file.count_replied_chats()

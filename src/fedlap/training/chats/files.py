@@ -10,8 +10,10 @@ from array import array
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.periods import Periods, compute_budget_start, parse_period
@@ -51,6 +53,16 @@ def _parse_line(path: Path, line: bytes, line_number: int) -> Chat:
 
 def _compute_key(line: bytes) -> int:
     return int.from_bytes(hashlib.sha256(line.rstrip()).digest()[:8], signed=True)
+
+
+def _scan_offsets(file: BinaryIO) -> NDArray[np.int64]:
+    """Return two rows: the sorted keys of the lines in `file`, and their offsets. No line is parsed."""
+    values, offset = array("q"), file.seek(0)
+    for _, line in enumerate_lines(file):
+        values.extend((_compute_key(line), offset))
+        offset += len(line)
+    pairs = np.frombuffer(values, np.int64).reshape(-1, 2)
+    return np.ascontiguousarray(pairs[pairs[:, 0].argsort()].T)
 
 
 def _is_interrupted_append(line: bytes) -> bool:
@@ -134,6 +146,8 @@ class ChatFile:
         """Raise InvalidInputError if the file has content, but no valid chat of `client_id`."""
         self._path, self._client_id = path, client_id
         self._converted_content: bytes | None = None
+        self._scanned_offsets: NDArray[np.int64] | None = None
+        """The result of _scan_offsets, if the file was rewritten after the last _build_index."""
         self._signature: tuple[int, ...] = _STALE_SIGNATURE
         self._signature = self._read_signature()
         self._periods: Periods = ()
@@ -196,18 +210,32 @@ class ChatFile:
         return None if line is None else _parse_line(self._path, line, int(row["line_number"]))
 
     def read_line(self, row: np.void) -> bytes | None:
-        """Return the record of a row of `index`, or None if the file no longer has it at that offset."""
+        """Return the record of a row of `index`, or None if the file no longer has it.
+
+        A record that is not at its offset causes a scan for all new offsets, which leaves `index` unchanged.
+        """
         content = self._converted_content
         try:
             with self._path.open("rb") if content is None else io.BytesIO(content) as file:
-                file.seek(row["offset"])
-                line = file.readline()
+                line = self._read_at_offset(file, row)
+                if line is not None and _compute_key(line) != row["key"]:
+                    self._signature = _STALE_SIGNATURE  # A rewrite can preserve the size and the timestamps.
+                    self._scanned_offsets = _scan_offsets(file)
+                    line = self._read_at_offset(file, row)
         except OSError:
             return None
-        if _compute_key(line) == row["key"]:
-            return line
-        self._signature = _STALE_SIGNATURE  # A rewrite can preserve the size and the timestamps.
-        return None
+        return line if line is not None and _compute_key(line) == row["key"] else None
+
+    def _read_at_offset(self, file: BinaryIO, row: np.void) -> bytes | None:
+        """Return the line at the last known offset of `row`, or None if the last scan lacks its key."""
+        offset = row["offset"]
+        if self._scanned_offsets is not None:
+            keys, offsets = self._scanned_offsets
+            if (position := keys.searchsorted(row["key"])) == keys.size or keys[position] != row["key"]:
+                return None
+            offset = offsets[position]
+        file.seek(offset)
+        return file.readline()
 
     def _read_signature(self) -> tuple[int, ...]:
         """Return a value that changes with the file. A pipe is read once, so its signature is constant."""
@@ -243,7 +271,7 @@ class ChatFile:
                 else:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
-        self._all_rows = np.frombuffer(values, _INDEX_DTYPE)
+        self._all_rows, self._scanned_offsets = np.frombuffer(values, _INDEX_DTYPE), None
         self.select_periods(self._periods)
         skipped.log_causes()
         if np.count_nonzero(self.index["reply_count"]) == np.count_nonzero(self.index["is_held_out"]) > 0:

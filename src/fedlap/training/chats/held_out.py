@@ -61,10 +61,14 @@ def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.int64]:
     trained get a negative number, and are neither trained nor evaluated.
     """
     openings, is_held_out = keys // _KEY_BASE, keys != 0
-    values, continuation_counts = np.unique(np.unique(keys) // _KEY_BASE, return_counts=True)
-    is_frequent = continuation_counts[np.searchsorted(values, openings)] >= _MIN_COMMON_COUNT
+    values, key_counts = np.unique(np.unique(keys) // _KEY_BASE, return_counts=True)
+    key_counts = key_counts[np.searchsorted(values, openings)]
+    # The key of a chat without a second exchange disappears when the chat grows, so it must not permit
+    # training. It still counts for `is_frequent`, because 0.5.0 trained such an opening.
+    continuation_counts = key_counts - np.isin(openings * _KEY_BASE, keys)
+    is_frequent = key_counts >= _MIN_COMMON_COUNT
     is_common = openings == np.median(openings if keys.size else 0)
-    is_common &= (2 * is_common.sum() > keys.size) & is_frequent
+    is_common &= (2 * is_common.sum() > keys.size) & (continuation_counts >= _MIN_COMMON_COUNT)
     is_second_held_out = is_held_out & (keys % _KEY_BASE % HELD_OUT_INTERVAL == 0)
     numbers = np.select(
         [is_common, is_frequent],
