@@ -8,4 +8,4 @@
 
 **Test.** `test_append_during_a_round_does_not_end_it_at_the_guards_evaluation` in `tests/training/test_memorisation.py` had 1 step instead of 7. The script passes.
 
-**Cost.** After a rewrite that moves the held-out chats, the guard has no held-out loss until the next round, and limits steps by their draw counts alone.
+**Cost.** None. A rewrite that moves the chats needed [another fix](r6-new-rewritten-file-ends-round.md).
