@@ -1,9 +1,11 @@
-"""Replicas catch up although every copy of one committed blob is lost. On a virtual clock."""
+"""Replicas catch up without a lost content blob, but not without a lost index blob. On a virtual clock."""
 
 import asyncio
 
 import pytest
 
+from fedlap.coordinator.problems.restarts import list_unsafe_restart_ids
+from fedlap.protocol.operator_messages import ReplicaReport
 from tests.replication.simulation.environment import DiskImage, list_live_blobs
 from tests.replication.simulation.mutations import LOST_BLOB_MUTATIONS, apply_mutation
 from tests.replication.simulation.run import run_in_virtual_time
@@ -17,6 +19,36 @@ def delete_every_copy(cluster, digest):
         machine.image.blobs.pop(digest, None)
 
 
+def list_unsafe_ids(cluster):
+    statuses = [machine.participant.get_status() for machine in cluster.machines.values()]
+    return list_unsafe_restart_ids(
+        [ReplicaReport(node_id=item.node_id, url="", replica=item, error=None) for item in statuses]
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="A replica recovers without the children of a lost index blob")
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_empty_replica_waits_for_a_lost_index_and_no_restart_is_safe(monkeypatch, replica_count):
+    async def run_schedule():
+        cluster, leader, (empty, *_) = await start_cluster(replica_count)
+        assert await wait_for_commits(cluster)
+        monkeypatch.setattr(cluster.random, "expovariate", lambda rate: 3600.0)  # No further append.
+        await asyncio.sleep(5.0)
+        delete_every_copy(cluster, digest := leader.image.record.indexes[0])
+        replace_disk(empty, DiskImage())
+        await leader.participant.replica.verify_blob(digest)
+        has_joined_early = await wait_until(lambda: empty.participant.replica.is_recovered, 60.0, 0.1)
+        unsafe_count = len(list_unsafe_ids(cluster))
+        leader.image.blobs[digest] = True
+        is_safe = await wait_until(
+            lambda: empty.participant.replica.is_voter and not list_unsafe_ids(cluster), 60.0, 0.1
+        )
+        cluster.stop_machines()
+        return has_joined_early, unsafe_count, is_safe, empty.image.list_missing_blobs(), cluster.violations
+
+    assert run_in_virtual_time(run_schedule()) == (False, replica_count - 1, True, set(), [])
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_empty_replica_joins_and_fetches_the_lost_blob_once_it_is_restored(replica_count):
     async def run_schedule():
@@ -28,6 +60,7 @@ def test_empty_replica_joins_and_fetches_the_lost_blob_once_it_is_restored(repli
         assert empty.image.list_missing_blobs() == {digest}
         assert empty.participant.get_status().missing_blob_count == 1
         assert await wait_until(lambda: empty.participant.get_status().lost_blobs == (digest,), 5.0)
+        assert not list_unsafe_ids(cluster)
         leader.image.blobs[digest] = True
         assert await wait_until(lambda: empty.participant.get_status().lost_blobs == (), 10.0)
         return await finish_schedule(cluster)
