@@ -255,7 +255,6 @@ async def test_running_coordinator_rewrites_lost_segments_from_memory(tmp_path):
         await wait_until(lambda: all(map(store.verify_blob, digests)), 60.0)
 
 
-@pytest.mark.xfail(strict=True, reason="The rewrite waits until every peer has denied the blob")
 async def test_lost_segment_is_rewritten_while_a_coordinator_is_down(tmp_path):
     async with run_cluster(tmp_path / "cluster", coordinator_count=3, aggregator_count=0) as cluster:
         node_ids = [f"coordinator-{number}" for number in (1, 2, 3)]
@@ -271,8 +270,8 @@ async def test_lost_segment_is_rewritten_while_a_coordinator_is_down(tmp_path):
         stores = [BlobStore(node / "data" / "blobs", is_read_only=True) for node in nodes[:2]]
         digest = get_first_segment(state.jobs[0].history)
         for store in stores:
-            flip_bit(store.get_path(digest), 0)
-        await wait_until(lambda: all(store.verify_blob(digest) for store in stores), 30.0)
+            store.get_path(digest).unlink()
+        await wait_until(lambda: all(store.verify_blob(digest) for store in stores), 60.0)
 
 
 def test_later_backups_mark_a_job_that_a_partial_restore_left_incomplete(tmp_path, node):

@@ -26,7 +26,6 @@ def list_unsafe_ids(cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="A replica recovers without the children of a lost index blob")
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_empty_replica_waits_for_a_lost_index_and_no_restart_is_safe(monkeypatch, replica_count):
     async def run_schedule():
@@ -69,7 +68,7 @@ def test_empty_replica_joins_and_fetches_the_lost_blob_once_it_is_restored(repli
 
 
 @pytest.mark.parametrize("is_index", [False, True])
-def test_follower_catches_up_without_a_lost_blob_that_it_never_had(monkeypatch, is_index):
+def test_follower_catches_up_without_a_new_lost_blob_unless_it_is_an_index(monkeypatch, is_index):
     async def run_schedule():
         cluster, leader, (outdated, _) = await start_cluster(3)
         cluster.blocked_links = list_links(outdated, cluster.machines.values())
@@ -85,7 +84,7 @@ def test_follower_catches_up_without_a_lost_blob_that_it_never_had(monkeypatch, 
         cluster.stop_machines()
         return has_caught_up, digest in outdated.participant.replica.missing_blobs, cluster.violations
 
-    assert run_in_virtual_time(run_schedule()) == (True, True, [])
+    assert run_in_virtual_time(run_schedule()) == (not is_index, not is_index, [])
 
 
 async def delete_the_only_copy_of_an_uncommitted_blob():
@@ -103,3 +102,17 @@ def test_no_replica_stores_an_uncommitted_record_without_its_lost_blob(name):
     with apply_mutation(LOST_BLOB_MUTATIONS[name]):
         violations = run_in_virtual_time(delete_the_only_copy_of_an_uncommitted_blob())
     assert "a replica stored a record without its blobs" in violations
+
+
+@pytest.mark.xfail(strict=True, reason="`lost_blobs` requires a denial from every peer")
+def test_status_names_a_blob_that_only_an_unreachable_replica_may_have():
+    async def run_schedule():
+        cluster, leader, (absent, _) = await start_cluster(3)
+        cluster.blocked_links = list_links(absent, cluster.machines.values())
+        delete_every_copy(cluster, digest := leader.image.record.payload.decode().split()[0])
+        await leader.participant.replica.verify_blob(digest)
+        is_named = await wait_until(lambda: digest in leader.participant.get_status().lost_blobs, 60.0, 0.1)
+        cluster.stop_machines()
+        return leader.participant.get_status().missing_blob_count, is_named
+
+    assert run_in_virtual_time(run_schedule()) == (1, True)

@@ -370,6 +370,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Replicas that count in no majority, according to this replica's record."""
     is_exclusion_complete: bool = False
     """The other replicas can recover without those."""
+    has_missing_index: bool = False
+    """Whether the disk lacks an intact copy of an index blob that the record references."""
     load_error: str | None = None
     """Why the latest term of a key holder could not load its state, unless another has led since."""
     processor_shortage: str | None = None

@@ -97,6 +97,8 @@ class Participant:
             record_index=replica.record.index,
             missing_blob_count=len(replica.missing_blobs.union(pending_blobs)),
             lost_blobs=tuple(sorted(replica.lost_blobs & replica.missing_blobs)[:_MAX_REPORTED_BLOBS]),
+            has_missing_index=bool(replica.live_blobs.unread_indexes)
+            or any(map(replica.live_blobs.has_links, replica.missing_blobs)),
             leader_id=leader_id,
             awaited_peer_ids=self._list_awaited_peers(),
             silent_peer_ids=leadership.list_unresponsive_peers() if leadership else (),

@@ -401,7 +401,8 @@ class Replica:
         needed_blobs = await self._find_missing_blobs(change) - deferred_blobs
         lost_blobs = deferred_blobs | await self.fetcher.fetch_blobs(needed_blobs, source_id)
         # A blob that was committed once and is now lost on every replica must not halt this one.
-        committed_blobs = lost_blobs & change.added
+        # An unread index is required, because its children cannot be listed and would not be copied.
+        committed_blobs = (lost_blobs & change.added) - change.unread_indexes
         if committed_blobs and not await self._are_committed_elsewhere(committed_blobs, record.lineage.id):
             committed_blobs = set()
 

@@ -110,7 +110,8 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 f"{node_id} lacks {format_count(replica.missing_blob_count, 'blob')}, and no {wording.noun} "
                 f"has an intact copy of {' or '.join(replica.lost_blobs)}.",
                 "Copy each such file from a backup or a former disk into its data/blobs/; "
-                "see docs/runbook.md#a-disk-is-corrupt.",
+                "see docs/runbook.md#a-disk-is-corrupt."
+                + (" Replace no disk meanwhile." if replica.has_missing_index else ""),
             )
         elif replica.missing_blob_count:
             yield Problem(

@@ -26,7 +26,10 @@ def list_voters(reports: Sequence[ReplicaReport]) -> list[ReplicaStatus]:
 
 
 def list_unsafe_restart_ids(reports: Sequence[ReplicaReport]) -> tuple[str, ...]:
-    """Return the voters that, after a crash, would wait for a replica which is not a voter now."""
+    """Return the voters that, after a crash, would wait for a replica which is not a voter now.
+
+    Return all voters if one lacks an index blob: the last copy may be in memory, and an empty disk needs it.
+    """
     voters = list_voters(reports)
     majority_count = len(reports) // 2 + 1
     is_safe = (
@@ -34,4 +37,5 @@ def list_unsafe_restart_ids(reports: Sequence[ReplicaReport]) -> tuple[str, ...]
         or len(voters) > majority_count
         or (len(voters) == majority_count and all(voter.is_exclusion_complete for voter in voters))
     )
-    return () if is_safe else tuple(voter.node_id for voter in voters)
+    has_missing_index = any(voter.has_missing_index for voter in voters)
+    return () if is_safe and not has_missing_index else tuple(voter.node_id for voter in voters)

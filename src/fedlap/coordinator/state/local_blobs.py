@@ -20,7 +20,7 @@ STAGING_PIN_SECONDS = 3600.0
 _MANIFEST_BATCH_SIZE = 64
 _RETRY_SECONDS = 1.0
 _REWRITE_PAUSE_RATIO = 50
-"""A lost blob of another kind stays lost, so the pause after an attempt is this multiple of its duration."""
+"""An index blob that was never decoded stays lost, so an attempt's pause is this multiple of its duration."""
 
 logger = logging.getLogger(__name__)
 
@@ -60,11 +60,11 @@ class LocalBlobs(ReplicaBlobs):
                 await self._replication.wait_for_other_payload(payload)
 
     async def rewrite_lost_indexes(self) -> None:
-        """Encode the index blobs again that no replica has, while this process still has their content."""
+        """Encode the index blobs again that the disk lacks, while this process still has their content."""
         loop = asyncio.get_running_loop()
         while True:
             start_time = loop.time()
-            if self._replication.get_status().lost_blobs:
+            if self._replication.get_status().has_missing_index:
                 try:
                     await asyncio.to_thread(self._write_missing_indexes)
                 except OSError as error:

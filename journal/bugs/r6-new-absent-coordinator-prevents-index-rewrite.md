@@ -1,0 +1,15 @@
+# New: a lost index blob was not rewritten while one coordinator was down
+
+**Found by** a model tester (`absent_coordinator_prevents_index_rewrite`). With one coordinator excluded, the index of ended jobs was corrupt on the other two. Neither rewrote it, status showed `Restart: safe`, and the restarts lost the last copy, in memory.
+
+**Cause.** The rewrite waited for `lost_blobs`, which needs a denial from every peer.
+
+**Fix.** The rewrite starts whenever the local disk lacks an index blob, because the digest verifies the bytes. Until then status shows `Restart: not safe`.
+
+**Tests.** `test_lost_segment_is_rewritten_while_a_coordinator_is_down` in `tests/operations/test_lost_indexes.py`. The script ends with the job intact.
+The test deletes the files: with a flipped bit, the scrubber did not find the damage within 60 s on an overloaded core.
+
+**Open.** While a peer is unreachable, status reports `catching_up` and names no file: `test_status_names_a_blob_that_only_an_unreachable_replica_may_have` in `tests/replication/test_lost_blobs.py` is expected to fail.
+If both coordinators restart before the rewrite, their terms also end without the 2 s delay of a lost index. That delay is not applied to `UnavailableError`, because it would slow the failover from a leader that cannot reach its peers.
+
+**Cost.** A coordinator may encode its indexes in a thread while it downloads the same blob from a peer.
