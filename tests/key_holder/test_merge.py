@@ -299,3 +299,26 @@ async def test_merge_adds_the_costs_of_a_directory_with_a_damaged_audit_segment(
             for name in (entry.target, *entry.targets)
         }
     assert "subject:other-79" in targets and f"only the last {len(audit_log.tail)} entries" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="the merge reads every revocation before it sends a cost")
+async def test_merge_adds_the_costs_of_a_directory_with_a_damaged_revocation_segment(tmp_path):
+    revocations = [f"subject:other-{index}" for index in range(140)]
+    async with run_key_holders(POLICY, **SETTINGS) as former:
+        await spend_budgets(former)
+        for revocation in revocations:
+            await former.add_revocation(revocation)
+        await former.end_job()
+        expected_costs = await former.leader.get_costs(api.CostRequest("job"))
+        save_history(former, tmp_path)
+    (path,) = (
+        path for path in (tmp_path / "blobs").iterdir() if b'["subject:other-0","sub' in path.read_bytes()
+    )
+    path.write_bytes(b"damaged")
+    async with run_key_holders(POLICY, **SETTINGS) as holders:
+        with pytest.raises(IntegrityError, match=f"only its last 76 revocations.*{path.name}.*repeat"):
+            await merge_history(holders, tmp_path)
+        costs = await holders.leader.get_costs(api.CostRequest("job"))
+        assert costs.quantiles and costs.quantiles == expected_costs.quantiles
+        entries = (await holders.leader.store.read_audit_page(0)).entries
+    assert [entry.target for entry in entries if "merged by" not in entry.detail][:76] == revocations[64:]
