@@ -301,7 +301,6 @@ async def test_merge_adds_the_costs_of_a_directory_with_a_damaged_audit_segment(
     assert "subject:other-79" in targets and f"only the last {len(audit_log.tail)} entries" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="the merge reads every revocation before it sends a cost")
 async def test_merge_adds_the_costs_of_a_directory_with_a_damaged_revocation_segment(tmp_path):
     revocations = [f"subject:other-{index}" for index in range(140)]
     async with run_key_holders(POLICY, **SETTINGS) as former:

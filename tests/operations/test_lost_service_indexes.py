@@ -51,7 +51,6 @@ def commit_ended_job(node, state):
     commit_state(node, replace(state, jobs=(*state.jobs, job), ended_job_ids=Log(["new", "later"])))
 
 
-@pytest.mark.xfail(strict=True, reason="the backup has only its own index of the ended jobs")
 def test_backup_during_a_job_has_the_current_index_of_the_ended_jobs(tmp_path, node):
     state = write_state(node, phase="running")
     create_backup(node, directory := tmp_path / "backup")
@@ -66,7 +65,6 @@ def test_backup_during_a_job_has_the_current_index_of_the_ended_jobs(tmp_path, n
     assert not (directory / "blobs" / digest).exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the refusal recommends only a new directory")
 def test_refused_backup_names_the_saved_jobs_that_a_new_backup_would_lack(tmp_path, node):
     state = write_state(node, phase="running")
     create_backup(node, directory := tmp_path / "backup")
@@ -88,7 +86,6 @@ def test_backup_keeps_its_ended_jobs_and_adds_versions_after_the_loss_of_a_later
     assert format_jobs(read_intact_state(directory)) == f"old@{ROUND_COUNT + 1}\nnew@2"
 
 
-@pytest.mark.xfail(strict=True, reason="revocation_range indexes the truncated list")
 def test_audit_entry_names_no_other_targets_after_the_loss_of_a_revocation_segment(tmp_path, node):
     entry = AuditEntry(0, Actor("host", "user"), "revoke", "101 entries", "", revocation_range=(0, 101))
     commit_state(node, state := replace(write_state(node), audit_log=Log([entry])))

@@ -1,7 +1,7 @@
 """What the audit logs of the coordinators and of the key holders share: entries, pages and log lines."""
 
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +38,11 @@ def add_targets(entry: AuditEntry, revocations: Sequence[str]) -> AuditEntry:
     if entry.revocation_range is None:
         return entry
     return replace(entry, targets=tuple(revocations[slice(*entry.revocation_range)]))
+
+
+def clear_revocation_ranges(audit_log: Iterable[AuditEntry]) -> tuple[AuditEntry, ...]:
+    """Clear each `revocation_range`, because the revocations have lost a prefix of unknown length."""
+    return tuple(replace(entry, revocation_range=None) for entry in audit_log)
 
 
 def create_page(audit_log: Sequence[AuditEntry], revocations: Sequence[str], start: int) -> AuditLogPage:

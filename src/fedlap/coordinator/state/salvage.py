@@ -18,6 +18,7 @@ from fedlap.protocol.errors import FedlapError, IntegrityError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.log import BlobLog, IndexBlob, Log
 from fedlap.protocol.manifest import Manifest
+from fedlap.runtime.audit_log import clear_revocation_ranges
 
 _EMPTY_INDEX = encode_message(IndexBlob(content=()))
 _SERVICE_LOG_NAMES = {
@@ -82,10 +83,15 @@ def _has_lost_segment(salvage: Salvage, log: Log[Any]) -> bool:
 
 
 def _truncate_service_logs(salvage: Salvage) -> None:
+    has_lost_revocations = _has_lost_segment(salvage, salvage.state.revocations)
     for name, description in _SERVICE_LOG_NAMES.items():
         if _has_lost_segment(salvage, log := getattr(salvage.state, name)):
             salvage.service_losses.append(f"{description} lacks all but its last {len(log)} entries")
             salvage.state = replace(salvage.state, **{name: Log(log)})
+    if has_lost_revocations and any(entry.revocation_range for entry in salvage.state.audit_log):
+        salvage.service_losses.append("the audit log lacks the targets of bulk revocations")
+        audit_log = Log(clear_revocation_ranges(salvage.state.audit_log))
+        salvage.state = replace(salvage.state, audit_log=audit_log)
     state, listed_ids = salvage.state, set(salvage.state.ended_job_ids)
     if unlisted_ids := [job.job_id for job in state.jobs if job.has_ended and job.job_id not in listed_ids]:
         salvage.state = replace(state, ended_job_ids=Log([*unlisted_ids, *state.ended_job_ids]))

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import psutil
 from msgspec.structs import replace
 
+from fedlap.coordinator.state.encoding import decode_other_jobs_digest
 from fedlap.coordinator.state.migration import create_record, read_salvage, read_state
 from fedlap.coordinator.state.salvage import Salvage
 from fedlap.coordinator.state.service_state import ServiceState, interrupt_job
@@ -125,6 +126,7 @@ def create_backup(
                     backup_directory,
                     math.inf if verifies_all else _SCRUB_SECONDS,
                 )
+                copy = _add_source_index(copy, record, current, config.data_directory, backup_directory)
                 new_errors = _list_missing(copy.errors)
             except NotFoundError as error:
                 if str(error) in missing_blob_errors:
@@ -135,9 +137,7 @@ def create_backup(
                 break
             missing_blob_errors.update(new_errors)
         if copy.errors and not (saved and _preserves_saved_data(copy.state, current, saved)):
-            copy.raise_errors(
-                f"{backup_directory} is left unchanged. Back up another coordinator, or into a new directory"
-            )
+            copy.raise_errors(_describe_refusal(copy.state, saved, backup_directory))
         replace_record(backup_directory, replace(copy.record, lineage=record.lineage, terms=record.terms))
     if peer_id := source.find_later_peer(record):
         raise ConflictError(
@@ -185,6 +185,32 @@ def format_jobs(state: ServiceState) -> str:
         for job in state.jobs
     )
     return "\n".join(lines) or "(no jobs)"
+
+
+def _describe_refusal(state: ServiceState, saved: ServiceState | None, backup_directory: Path) -> str:
+    message = f"{backup_directory} is left unchanged. Back up another coordinator, or into a new directory"
+    if saved and (job_ids := [job.job_id for job in saved.jobs if not state.find_job(job.job_id)]):
+        message += (
+            f". From this coordinator, a new backup would lack {', '.join(job_ids)}. "
+            f"To keep them, restore {backup_directory}, which lacks later changes"
+        )
+    return message
+
+
+def _add_source_index(
+    copy: _Copy, record: Record, salvage: Salvage, source_directory: Path, backup_directory: Path
+) -> _Copy:
+    """Save the index blob of `record`'s ended and queued jobs, so that the backup can repair a coordinator.
+
+    The backup's own index differs once a job is cancelled. This one goes in `blobs`: its links are not live.
+    """
+    has_other_jobs = any(not job.is_started for job in salvage.state.jobs)
+    digest = decode_other_jobs_digest(record.payload) if record.payload and has_other_jobs else None
+    if digest is None or digest in salvage.errors or digest in copy.record.indexes:
+        return copy
+    target = OwnedBlobStore(backup_directory / state_files.BLOB_DIRECTORY_NAME)
+    _copy_blob(digest, open_blobs(source_directory), target)
+    return copy._replace(record=replace(copy.record, blobs=tuple(sorted({*copy.record.blobs, digest}))))
 
 
 def _list_missing(errors: Iterable[FedlapError]) -> list[str]:

@@ -20,17 +20,24 @@ from fedlap.operations.enrolment import revocation_entries
 from fedlap.operations.enrolment.enrolment_registry import record_revocation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.accountability import AuditEntry
-from fedlap.protocol.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError
+from fedlap.protocol.encoding import encode_message
+from fedlap.protocol.errors import (
+    ConflictError,
+    FedlapError,
+    IntegrityError,
+    InvalidInputError,
+    NotFoundError,
+)
 from fedlap.protocol.ledger_messages import (
     MAX_MERGE_ENTRY_COUNT,
     LedgerEntry,
     MergeRequest,
     compute_entry_digest,
 )
-from fedlap.protocol.log import LogLoader
+from fedlap.protocol.log import IndexBlob, LogLoader
 from fedlap.replication.messages import Record
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME, read_record
-from fedlap.runtime.audit_log import create_page
+from fedlap.runtime.audit_log import clear_revocation_ranges, create_page
 from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
 
@@ -58,23 +65,34 @@ class _StoredBlobs:
 
 async def replace_revoked_operator(directory: Path, data_directory: Path) -> str | None:
     """Replace the operator's token in `directory` if `data_directory` revokes it. Return the new subject."""
-    *_, entries = await _read_history(data_directory)
+    _, _, entries, _ = await _read_history(data_directory)
     try:
         return revocation_entries.replace_revoked_operator(directory, entries)
     except ConflictError as error:
         raise ConflictError(f"merged nothing from {data_directory}: {error}, and merge again") from error
 
 
-async def _read_history(data_directory: Path) -> tuple[Record, KeyHolderState, list[str]]:
-    """Return the record of `data_directory`, its state, and its stored revocations."""
+async def _read_history(data_directory: Path) -> tuple[Record, KeyHolderState, list[str], list[FedlapError]]:
+    """Return the record of `data_directory`, its state, its revocations, and the error of a damaged segment.
+
+    A segment names only its predecessor, so the revocations begin after the last damaged one.
+    """
     record = read_record(data_directory)
     if not record.payload:
         raise NotFoundError(f"{data_directory} holds no key holder's record")
     if not isinstance(json.loads(record.payload).get("jobs"), dict):
         raise InvalidInputError(f"{data_directory} is not the data directory of a key holder")
     state = decode_state(record.payload)
-    loader = LogLoader(_StoredBlobs(data_directory).read_blob)
-    return record, state, list(await loader.load_log(state.revocation_log, str))
+    blobs, errors = _StoredBlobs(data_directory), list[FedlapError]()
+
+    async def read_segment(digest: str) -> bytes:
+        try:
+            return await blobs.read_blob(digest)
+        except (IntegrityError, NotFoundError) as error:
+            errors.append(error)
+            return encode_message(IndexBlob(content=()))
+
+    return record, state, list(await LogLoader(read_segment).load_log(state.revocation_log, str)), errors
 
 
 async def merge_history(
@@ -88,12 +106,13 @@ async def merge_history(
     """Return the counts of used jobs and of revocations in `data_directory`. A repetition adds nothing.
 
     The key holders' directory `registry_directory` records the revocations too.
+    A damaged segment of the revocations raises IntegrityError after the rest is merged.
 
     A job that ended in release 0.3.0 has only its costs, so two runs can equal two copies of one run.
     If the key holders have an equal job, raise ConflictError, unless `is_same_history` declares a copy.
     With `other_history_name`, all such jobs count once more for each name.
     """
-    record, state, stored_revocations = await _read_history(data_directory)
+    record, state, stored_revocations, revocation_errors = await _read_history(data_directory)
     blobs = _StoredBlobs(data_directory)
     revocations = list(_select_valid_revocations(stored_revocations))
     await client.send_revocations(revocations)
@@ -104,6 +123,8 @@ async def merge_history(
     except (IntegrityError, NotFoundError) as error:  # The costs may have no other copy.
         audit_log = state.audit_log.tail
         logger.warning("merging only the last %d entries of the audit log: %s", len(audit_log), error)
+    if revocation_errors:
+        audit_log = clear_revocation_ranges(audit_log)
     start = 0
     while (page := create_page(audit_log, stored_revocations, start)).entries:
         await client.merge_audit_page(page)
@@ -123,6 +144,12 @@ async def merge_history(
         await client.merge_entries(MergeRequest((), (), has_all_jobs=False))
     for batch in batches:
         await _send_entries(client, batch)
+    if revocation_errors:
+        raise IntegrityError(
+            f"merged the costs of {data_directory}, but only its last {len(revocations)} revocations: "
+            f"{revocation_errors[0]}. Merge another key holder's directory, or repeat the earlier "
+            "revocations with `fedlap key-holder revoke`"
+        )
     entries = (entry for batch in batches for entry in batch.entries)
     return len({item.descriptor_digest for item in entries if item.round or item.kind != "job"}), len(
         revocations
