@@ -6,7 +6,7 @@
 
 - The [exchange](r6-new-exchange-takes-healthy-clients.md) gave those clients away.
 - Without it, the job was blocked. That doubled the timeout, so its clients were no longer silent, and any job with an incomplete cohort took them.
-- Two slow jobs took each other's loading clients every 30 s.
+- Two slow jobs took each other's loading clients every 30 s. The fix covers only jobs that each already have `min_updates` clients: [other slow jobs still lose their loads](r6-new-silent-job-takes-donor-minimum.md), as does a slow job with the stronger claim.
 
 **Fix.** A job's `min_updates` longest-invited clients are reserved while one of them lags without having reported a step, or has worked within a timeout and its training time.
 A blocked or infeasible job loses reserved clients only to another job's minimum. Before its first failure, a job with a reservation takes no reserved client that is silent or has reported no step.

@@ -240,6 +240,63 @@ def test_two_slow_jobs_start_together(delay, client_faults):
     run_checked_simulation(run_schedule, client_count=6)
 
 
+TAKES_DONOR_MINIMUM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a job replaces silent clients from another job's minimum"
+)
+
+
+@TAKES_DONOR_MINIMUM
+@pytest.mark.parametrize("priority", [1, 2])
+def test_a_job_whose_steps_hang_leaves_a_healthy_job_its_minimum(priority, client_faults, withdrawals):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, priority=priority, min_updates=3, clients_per_round=3)
+        await cluster.start_concurrent_job(OTHER_ID, rounds=1000, min_updates=3, clients_per_round=3)
+        await cluster.start_clients()
+        for job_id in (JOB_ID, OTHER_ID):
+            await cluster.wait_for_version(2, 60, job_id)
+        withdrawals.clear()
+        client_faults.update({(index, JOB_ID): "hung_round" for index in range(6)})
+        await cluster.wait_until(lambda: OTHER_ID in dict(withdrawals), 100)
+
+    run_checked_simulation(run_schedule, client_count=6)
+    assert OTHER_ID not in dict(withdrawals)
+
+
+@TAKES_DONOR_MINIMUM
+def test_a_slow_job_with_a_higher_priority_starts_beside_a_healthy_one(client_faults, withdrawals):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=3)
+        await cluster.start_clients()
+        await cluster.wait_for_version(1)
+        await cluster.start_concurrent_job(OTHER_ID, priority=2, min_updates=3, clients_per_round=3)
+        assert not await cluster.wait_until(lambda: OTHER_ID in dict(withdrawals), DELAY_SECONDS)
+        await cluster.wait_for_version(1, 0.8 * DELAY_SECONDS, OTHER_ID)
+
+    client_faults |= {(index, OTHER_ID): "slow_load" for index in range(6)}
+    run_checked_simulation(run_schedule, client_count=6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the jobs take each other's loading clients")
+def test_two_slow_jobs_start_if_the_first_has_invited_all_clients(client_faults, withdrawals):
+    def has_client_moved_twice():
+        return len({client_id for _, client_id in withdrawals}) < len(withdrawals)
+
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_clients()
+        for job_id in (JOB_ID, OTHER_ID):
+            await cluster.start_concurrent_job(job_id, rounds=1000, min_updates=3, clients_per_round=6)
+            await asyncio.sleep(20)
+        assert not await cluster.wait_until(has_client_moved_twice, DELAY_SECONDS), withdrawals
+        for job_id in (JOB_ID, OTHER_ID):
+            await cluster.wait_for_version(1, 1.5 * DELAY_SECONDS, job_id)
+
+    client_faults |= {(index, job_id): "slow_load" for index in range(8) for job_id in (JOB_ID, OTHER_ID)}
+    run_checked_simulation(run_schedule, client_count=8)
+
+
 def test_dead_clients_do_not_make_a_job_feasible(withdrawals):
     async def run_schedule(cluster):
         await cluster.start_servers()
