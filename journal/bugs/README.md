@@ -402,6 +402,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [K49: the loss of a site's bandwidth cost up to more than a round](r6-K49-slow-site-round.md)
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
 - [new: a client that stopped during a PyTorch call ended with SIGABRT](r6-new-abort-at-exit.md)
+- [New: a lost index blob was not rewritten while one coordinator was down](r6-new-absent-coordinator-prevents-index-rewrite.md)
 - [new: a change of the chat file ended a round at the memorisation guard's evaluation](r6-new-append-ends-round.md)
 - [new: an application with the client on a daemon thread ended with SIGABRT](r6-new-background-client-aborts-exit.md)
 - [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
@@ -410,16 +411,20 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: after a suspension, a client's charge showed whether it had chats](r6-new-charge-depends-on-load.md)
 - [new: a clock that was ahead once charges a job to later periods for good](r6-new-clock-jump-charges-later-periods.md)
 - [New: a continuation's export was refused although its file kept the gain](r6-new-continuation-export-refused.md)
+- [new: continuing an unfinished chat held out trained chats (fixed, except for chats that 0.5.0 trained)](r6-new-continued-chat-holds-out-trained-chats.md)
 - [new: one flipped bit in a cache kept clients with short tasks from ever getting the model](r6-new-corrupt-cache-and-short-tasks.md)
 - [new: one flipped bit in issued_profile.json ended a client at every start](r6-new-corrupt-issued-profile.md)
 - [New: a damaged audit segment blocked the merge of a key holder's intact costs](r6-new-damaged-audit-log-blocks-merge.md)
+- [New: a damaged revocation segment blocked the merge of a key holder's intact costs](r6-new-damaged-revocations-block-merge.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [New: a certain majority of losses that are not finite did not pause a job with a withheld set](r6-new-diverged-majority-with-withheld-set.md)
 - [new: the documented export of a delta was refused after that of the same GGUF file](r6-new-documented-delta-export.md)
 - [New: `verify` and `apply` of 0.5.0 refuse an intact export of this release](r6-new-earlier-verifier-refuses-export.md)
 - [New: after the restore of a 0.5.0 backup without jobs, a signed cumulative epsilon omitted a job without noise](r6-new-empty-record-hides-earlier-jobs.md)
 - [New: a coordinator that filled an empty disk did not rejoin after an expiry](r6-new-empty-replica-keeps-expired-blobs.md)
+- [New: `--stop-after-job` replaced a finished job's model with that of a cancelled one](r6-new-ended-job-replaces-final-model.md)
 - [New: with the engine in a private job, a background client delayed its application's exit by 30 s](r6-new-engine-discards-exit.md)
+- [new: an evaluation without noise omitted clients whose chats are all held out](r6-new-evaluation-needs-trained-chat.md)
 - [new: an evaluation job's sample ignored `round_seconds`](r6-new-evaluation-round-seconds.md)
 - [New: the test of evictions depended on the order in which the aggregators started](r6-new-eviction-test-depends-on-start-order.md)
 - [New: a job whose clients were all silent took every client of a healthy job](r6-new-exchange-takes-healthy-clients.md)
@@ -453,6 +458,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
 - [new: after the move to a new cluster, its own operator.toml was revoked](r6-new-move-refused-the-operator.md)
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
+- [New: a private job on PyTorch reused the engine's pace, and trained a tenth of its steps](r6-new-other-model-reuses-pace.md)
 - [new: the printed step for the other party refused a file of MAC addresses](r6-new-other-party-file.md)
 - [A partial restore replaced an intact replica or backup](r6-new-partial-restore-deletes-intact-copy.md)
 - [new: a change of job after a restart deleted a partial base download](r6-new-paused-job-loses-partial-base.md)
@@ -472,14 +478,19 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: one stale update caused two resyncs of its block](r6-new-repeated-resync.md)
 - [New: an idempotent `--from JOB` returned a continuation of an earlier version](r6-new-repetition-returns-earlier-version.md)
 - [New: a replacement never joined if one blob had no intact copy](r6-new-replacement-never-joins-with-lost-blob.md)
+- [New: a replacement joined without the intact blobs below a lost index blob](r6-new-replacement-omits-blobs-below-lost-index.md)
+- [New: the remedy for a lost index of the ended jobs dropped jobs that the backup had](r6-new-restore-drops-saved-jobs.md)
 - [New: after a restore, a signed export stated epsilon 8.2 where it was infinite](r6-new-restore-hides-plain-job.md)
+- [New: after the loss of a revocation segment, the audit log named the wrong devices](r6-new-restore-misattributes-revocations.md)
 - [New: a paused job could not be resumed because of a job that awaited it](r6-new-resumption-refused-for-successor.md)
 - [new: devices that `key-holder revoke` had revoked counted as clients with a full budget](r6-new-revoked-subjects-counted.md)
+- [new: the deletion of one chat ended a round's training on all later chats of the file](r6-new-rewritten-file-ends-round.md)
 - [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
 - [New: `processor_starved` stayed in the status after the load and the job had ended](r6-new-shortage-never-ends.md)
 - [new: an evaluation of fewer periods than the job's used trained chats (partly fixed)](r6-new-shorter-period-evaluation.md)
+- [New: a hung or slow job takes the clients that another job needs (open)](r6-new-silent-job-takes-donor-minimum.md)
 - [New: a single coordinator stopped renewing its own lease in the simulation](r6-new-single-coordinator-lease.md)
 - [New: status did not name the hung disk of a single coordinator or key holder](r6-new-single-replica-hides-hung-disk.md)
 - [New: a job with a slow load or first step did not start beside another](r6-new-slow-load-loses-clients.md)
