@@ -245,8 +245,7 @@ TAKES_DONOR_MINIMUM = pytest.mark.xfail(
 )
 
 
-@TAKES_DONOR_MINIMUM
-@pytest.mark.parametrize("priority", [1, 2])
+@pytest.mark.parametrize("priority", [1, pytest.param(2, marks=TAKES_DONOR_MINIMUM)])
 def test_a_job_whose_steps_hang_leaves_a_healthy_job_its_minimum(priority, client_faults, withdrawals):
     async def run_schedule(cluster):
         await cluster.start_servers()

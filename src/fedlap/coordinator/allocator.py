@@ -167,6 +167,13 @@ class _Claimant:
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [item for item in self.job.clients.values() if now <= min(item.present_until, item.task_end)]
 
+    def has_only_failing_clients(self, now: float) -> bool:
+        """Return whether it has min_count present clients, and each of them lags or has never delivered."""
+        clients = self.list_present_clients(now)
+        lagging_ids = {item.client_id for item in self.demand.activity.lagging_clients}
+        is_working = any(item.has_delivered and item.client_id not in lagging_ids for item in clients)
+        return len(clients) >= self.demand.min_count and not is_working
+
     def list_reserved_ids(self, now: float) -> set[str]:
         """Return the min_count longest-invited clients, while one of them may be in a slow load or step."""
         min_count = self.demand.min_count
@@ -400,12 +407,20 @@ class ClientAllocator:
             job_id: donor.supply_count - donor.count_retained_failures(receiver)
             for job_id, donor in donors.items()
         }
+        # The receiver itself may make clients silent, so only a higher priority replaces them from a minimum.
+        is_replacing = receiver.has_only_failing_clients(now)
+        protected_ids = {
+            job_id
+            for job_id, donor in donors.items()
+            if is_replacing and donor.demand.priority >= receiver.demand.priority
+        }
         for count in range(receiver.client_count + len(moves) + 1, receiver.demand.cohort_size + 1):
             has_hysteresis = count > receiver.demand.min_count
             ranks = [
                 (donor.compute_rank(counts[job_id] - has_hysteresis * donor.margin_count), job_id)
                 for job_id, donor in donors.items()
                 if candidates[job_id]
+                and not (job_id in protected_ids and donor.compute_rank(counts[job_id])[0] == _MINIMUM)
             ]
             if not ranks or max(ranks)[0] <= receiver.compute_rank(count):
                 break
