@@ -490,7 +490,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
 - [New: `processor_starved` stayed in the status after the load and the job had ended](r6-new-shortage-never-ends.md)
 - [new: an evaluation of fewer periods than the job's used trained chats (partly fixed)](r6-new-shorter-period-evaluation.md)
-- [New: a hung or slow job takes the clients that another job needs (open)](r6-new-silent-job-takes-donor-minimum.md)
+- [New: a hung or slow job takes the clients that another job needs (partly fixed)](r6-new-silent-job-takes-donor-minimum.md)
 - [New: a single coordinator stopped renewing its own lease in the simulation](r6-new-single-coordinator-lease.md)
 - [New: status did not name the hung disk of a single coordinator or key holder](r6-new-single-replica-hides-hung-disk.md)
 - [New: a job with a slow load or first step did not start beside another](r6-new-slow-load-loses-clients.md)
