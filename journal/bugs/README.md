@@ -451,6 +451,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: the gain's 95% interval was too narrow for a few clients with uneven chats](r6-new-interval-of-uneven-chats.md)
 - [new: an issuer's fast clock ended every client, or shrank a job's plan, and no status said so](r6-new-issuer-clock.md)
 - [new: the JavaScript client erased a charge at a change of job](r6-new-javascript-ledger-copies.md)
+- [New: an emulated phone could start a late delivery after it was killed](r6-new-late-delivery-after-kill.md)
 - [New: a leader's salvage of a lost index blob deleted intact data](r6-new-leader-salvage.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
 - [New: one flipped bit in a job's history blocked every backup, and every job after a restart](r6-new-lost-index-blob.md)

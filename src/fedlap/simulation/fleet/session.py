@@ -177,7 +177,8 @@ class Session:
         if self._generator.random() < self._behaviour.invalid_fraction:
             return await store.save_update(await self._add_defect(update, record))
         self._recorder.write_record(record)
-        if self._generator.random() < self._behaviour.delayed_fraction:
+        # The client runs on for some iterations after _wait_for_end has cancelled the late deliveries.
+        if self._generator.random() < self._behaviour.delayed_fraction and not self._should_end.is_set():
             self._recorder.write_record(LateDeliveryPlanned(time.time(), record.client_id, record.digest))
             is_repeat = self._generator.random() < _REPEATED_SHARE
             task = self._tasks.create_task(self._deliver_late(update, "repeat" if is_repeat else "held_back"))
