@@ -136,7 +136,9 @@ async def test_stale_update_whose_answer_never_arrives(tmp_path, monkeypatch, is
     send_body, delayed_requests = UploadRequest.send_body, []
 
     async def delay_request(request, http, url):
-        if request._update.round != 3 or delayed_requests:
+        """Delay every PUT of one update. A retry could arrive in time in a round that a pause prolongs."""
+        update = delayed_requests[0][0]._update if delayed_requests else request._update
+        if request._update != update or update.round != 3 or request._offset is None:
             return await send_body(request, http, url)
         delayed_requests.append((request, http, url))
         await asyncio.Event().wait()
@@ -155,7 +157,9 @@ async def test_stale_update_whose_answer_never_arrives(tmp_path, monkeypatch, is
     async with start_job(tmp_path, replace(PLAIN_SPEC, rounds=40, min_updates=2)) as run:
         await run.wait_for_install(4)
         await run.operator.control_job("fleet", "pause")
-        assert (await send_body(*delayed_requests[0])).status == "stale"
+        request, phone_http, url = delayed_requests[0]
+        async with phone_http.clone() as http:  # The phone closes its own connections during the pause.
+            assert (await send_body(request, http, url)).status == "stale"
         await run.operator.control_job("fleet", "resume")
         await wait_until(has_trained_again)
     if is_planted:
