@@ -20,6 +20,7 @@ from fedlap.protocol.log import BlobLog, IndexBlob, Log
 from fedlap.protocol.manifest import Manifest
 from fedlap.runtime.audit_log import clear_revocation_ranges
 
+LOST_OTHER_JOBS = "the ended and queued jobs are left out"
 _EMPTY_INDEX = encode_message(IndexBlob(content=()))
 _SERVICE_LOG_NAMES = {
     "ended_job_ids": "the list of ended jobs",
@@ -39,7 +40,7 @@ class Salvage:
     errors: dict[str, FedlapError] = field(default_factory=dict)
     """By the digest of each lost index blob."""
     job_losses: list[str] = field(default_factory=list)
-    """The statistics that jobs lack. Those jobs keep every version."""
+    """What an update of a backup may lack, if it drops nothing that is saved: mostly jobs' statistics."""
     service_losses: list[str] = field(default_factory=list)
     """Whole jobs, and entries of the service's own logs."""
 
@@ -61,7 +62,7 @@ async def salvage_state(payload: bytes | None, read_blob: BlobReader) -> Salvage
     salvage.state = await StateCodec(read_index).decode_state(payload)
     if payload and salvage.errors:
         if decode_other_jobs_digest(payload) in salvage.errors:
-            salvage.service_losses.append("the ended and queued jobs are left out")
+            salvage.service_losses.append(LOST_OTHER_JOBS)
         _truncate_service_logs(salvage)
         for job in salvage.state.jobs:
             try:

@@ -32,6 +32,7 @@ from fedlap.operations.backups.backup_files import (
 )
 from fedlap.operations.backups.backup_source import BackupSource
 from fedlap.operations.backups.damaged_jobs import remove_damaged_blobs
+from fedlap.operations.backups.saved_jobs import add_saved_jobs
 from fedlap.operations.cluster.provisioning import is_cluster_directory, load_topology
 from fedlap.protocol.accountability import Actor, AuditEntry
 from fedlap.protocol.errors import (
@@ -117,7 +118,8 @@ def create_backup(
                 if not missing_blob_errors.issuperset(new_errors := _list_missing(current.errors.values())):
                     missing_blob_errors.update(new_errors)
                     continue
-                saved = _check_succession(record, current.state, config.data_directory, backup_directory)
+                saved = _check_succession(record, current, config.data_directory, backup_directory)
+                current = add_saved_jobs(current, saved or ServiceState())
                 free_space(backup_directory, saved, record, current, open_blobs(config.data_directory))
                 copy = _copy_ended_state(
                     record,
@@ -261,7 +263,7 @@ def _wait_for_backup(directory: Path) -> Iterator[None]:
 
 
 def _check_succession(
-    record: Record, state: ServiceState, source_directory: Path, backup_directory: Path
+    record: Record, source: Salvage, source_directory: Path, backup_directory: Path
 ) -> ServiceState | None:
     """Return the backup's state, or None if corrupt. Raise ConflictError unless `record` includes it."""
     backup, saved = read_saved_record(backup_directory), None
@@ -274,7 +276,7 @@ def _check_succession(
         # A lineage shows neither a disk that was rolled back, nor which cluster of an earlier release it is.
         try:
             saved = read_state(backup, open_blobs(backup_directory))
-            is_included = _includes_jobs(state, saved)
+            is_included = _includes_jobs(add_saved_jobs(source, saved).state, saved)
         except (IntegrityError, NotFoundError) as error:
             # The update repairs a backup whose own state is corrupt. After a read error it may be intact.
             if isinstance(error.__cause__, OSError):
