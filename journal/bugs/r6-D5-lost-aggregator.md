@@ -21,3 +21,4 @@ Waiting 110 s for every unheard aggregator was rejected, because the loss of one
 
 The open case includes a leader that dies within the one exchange in which it passes a holding on. The test of a new leader killed it at a random time within that exchange, and failed with 1 of 8 seeds.
 It now kills it 0.1 s after the report, with the same assertions, and passes with seeds 0 to 14.
+`test_a_new_leader_seals_no_version_if_its_predecessor_died_while_passing_on_a_holding` withholds that exchange, and is expected to fail. The new leader then knows as little as in the unreported case, so the same header would fix both.

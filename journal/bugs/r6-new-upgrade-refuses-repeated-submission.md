@@ -23,4 +23,6 @@ That also covers whatever a later release derives differently.
 
 **Cost.** One optional field in the request. With a key, such a setting is refused after the model's import, though before its upload. A repetition that only removes `max_length` or `periods` from an evaluation's file returns the first job.
 
-**Not covered.** The command still imports and inspects the model before it sends the key, so a model that this release refuses cannot be repeated.
+**Open.** The command still imports and inspects the model before it sends the key, so a model that this release refuses cannot be repeated. It creates no second job, and `job list` shows the first.
+`test_repetition_may_have_a_model_that_a_new_job_may_not` is expected to fail. Two fixes were considered, and neither was written. Asking the leader without the model would return the first job for any other refused model.
+An import without the inspection would compare the weights, but the GGUF reader raises many of the new refusals itself, and the request would need a flag that forbids a new job.

@@ -6,12 +6,18 @@ import pytest
 
 from fedlap.aggregator.state import AggregatorState
 from fedlap.coordinator.commit import sealer
+from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.transport.http_client import HttpClient
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
 
 POLICY = PrivacyPolicy(min_sum_size=3, max_epsilon="inf", allow_plain_updates=True)
 SETTINGS = Settings(rounds=1, client_count=3, clients_per_round=3, policy=POLICY, aggregator_count=2)
+
+
+class ExposedUpdateError(Exception):
+    """Unlike an AssertionError, no failure of a test's setup raises it."""
 
 
 @pytest.fixture
@@ -109,6 +115,40 @@ def test_a_new_leader_seals_no_version_while_a_lost_aggregator_holds_all_its_upd
     monkeypatch.setattr(sealer, "assign_contributions", record_counts)
     assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
     assert held_counts == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=ExposedUpdateError, reason="only the killed leader had the report")
+def test_a_new_leader_seals_no_version_if_its_predecessor_died_while_passing_on_a_holding(
+    states, monkeypatch
+):
+    held_counts, assign_contributions = [], sealer.assign_contributions
+    request_json, withheld_urls = HttpClient.request_json, []
+
+    def record_counts(selection, replies):
+        held_counts.append(count_updates(states["aggregator-1"]))
+        return assign_contributions(selection, replies)
+
+    async def withhold_holdings(client, method, url, message=None, *arguments, **options):
+        if isinstance(message, ExchangeRequest) and message.held_updates:
+            withheld_urls.append(url)
+            await asyncio.Event().wait()
+        return await request_json(client, method, url, message, *arguments, **options)
+
+    async def run_schedule(cluster):
+        with monkeypatch.context() as patch:
+            patch.setattr(HttpClient, "request_json", withhold_holdings)
+            holder = await hold_two_updates(cluster, states, hold_seconds=0.1)
+        assert withheld_urls
+        async with faults.isolate(cluster, holder):
+            for host in cluster.list_hosts("coordinator"):
+                async with faults.kill(cluster, host):
+                    pass
+            await cluster.wait_for_version(1)
+
+    monkeypatch.setattr(sealer, "assign_contributions", record_counts)
+    assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+    if held_counts != [0]:
+        raise ExposedUpdateError(f"held_counts is {held_counts}")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no client says where else it sent its update")

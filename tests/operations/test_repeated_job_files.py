@@ -30,6 +30,22 @@ async def test_repetition_may_have_a_setting_that_a_new_job_may_not(tmp_path, mo
                 await submit_job_file(operator, path, idempotency_key=key)
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the import precedes the search for the key")
+async def test_repetition_may_have_a_model_that_a_new_job_may_not(tmp_path, monkeypatch):
+    def refuse_model(assets, tensors):
+        raise InvalidInputError("this release refuses the model")
+
+    create_checkpoint(tmp_path / "model")
+    (path := tmp_path / "job.toml").write_text(SETTINGS + 'model = "model"\nrounds = 2')
+    async with run_servers(tmp_path / "cluster") as operator:
+        with monkeypatch.context() as patch:
+            patch.setattr("importlib.metadata.version", lambda name: "")  # 0.5.0 recorded no release.
+            first = await submit_job_file(operator, path, idempotency_key="key")
+
+        repetition = await submit_job_file(operator, path, inspect_model=refuse_model, idempotency_key="key")
+        assert repetition.job_id == first.job_id
+
+
 async def test_repetition_of_an_evaluation_may_inherit_other_values(tmp_path, monkeypatch):
     (path := tmp_path / "job.toml").write_text(EVALUATION)
     async with run_servers(tmp_path / "cluster") as operator:
