@@ -9,7 +9,10 @@
 **Tests.** `test_lost_segment_is_rewritten_while_a_coordinator_is_down` in `tests/operations/test_lost_indexes.py`. The script ends with the job intact.
 The test deletes the files: with a flipped bit, the scrubber did not find the damage within 60 s on an overloaded core.
 
-**Open.** While a peer is unreachable, status reports `catching_up` and names no file: `test_status_names_a_blob_that_only_an_unreachable_replica_may_have` in `tests/replication/test_lost_blobs.py` is expected to fail.
-If both coordinators restart before the rewrite, their terms also end without the 2 s delay of a lost index. That delay is not applied to `UnavailableError`, because it would slow the failover from a leader that cannot reach its peers.
+**Status named no file** while a peer was unreachable, and reported `catching_up`. It now reports `blob_lost` once every reachable replica lacks the blob, if those are a majority.
+The remedy starts with the unreachable replicas, from the new field `possible_holder_ids`. Discarding a record still needs a denial from every peer.
+`tests/replication/test_lost_blobs.py` has the case, and that of an isolated replica, which names nothing.
+
+**Open.** If both coordinators restart before the rewrite, their terms also end without the 2 s delay of a lost index. That delay is not applied to `UnavailableError`, because it would slow the failover from a leader that cannot reach its peers.
 
 **Cost.** A coordinator may encode its indexes in a thread while it downloads the same blob from a peer.

@@ -1,17 +1,22 @@
-# New, open: a replica that is slower than the commits does not rejoin
+# New: a replica that was slower than the commits did not rejoin
 
 **Found by** a model tester, with `slow_recovery`: six jobs with rounds of about a second, and a delayed `fsync` on one coordinator, which is restarted.
+At 100 ms it followed after about 10 s. At 300 ms it was still recovering after 90 s, and two passes had failed with "cannot obtain blob". Meanwhile three coordinators tolerated no further failure.
 
-| Delay | Result, one run each |
-|---|---|
-| 100 ms | It followed about 10 s after its start |
-| 300 ms | Still recovering after 90 s. Two passes failed, after 34 s and a further 56 s, with "cannot obtain blob" |
-| 300 ms, all jobs paused | It followed 40 s after the pause |
+**Cause.** Recovery copies one record with all its blobs. The peers deleted a blob within 2 s of the commit that released it, so a long pass failed, and the next started from a later record.
 
-**Cause.** Recovery copies one record with all its blobs. The peers delete a blob within 2 s of the commit that releases it, so a long pass fails, and the next starts from a later record.
-Six downloads of two `fsync` calls each store at most 10 blobs a second at 300 ms. The jobs added more, so each pass is longer. Meanwhile three coordinators tolerate no further failure.
+**Fix.** The query that returns a record starts a lease on that record's blobs, which the copying replica renews every 3 s. One pass then suffices at any speed, and the replica counts in majorities again.
+A lease covers no later record's blob. It ends 15 s after its last renewal, or when the peer's free space halves or falls below 256 MiB. It only postpones deletion: the rules for storing a record are unchanged.
 
-**No fix was tried.** More parallel downloads would only move the threshold. Peers that keep a record's blobs for a recovering replica would let the pass end,
-but that delays the deletion of mask seeds and the release of disk space for as long as a slow disk needs. It requires a bound, and a planted unsafe variant in the simulation.
+A recovering replica is excluded after 2 s, so the copied record often excludes it, and the Accepts of its readmission lose their blobs in the same way.
+After 10 to 20 s it therefore copies the leader's record under a lease, as a delayed Accept. It refuses that epoch's other Accepts meanwhile, whose downloads would compete with the copy.
 
-**Test.** `tests/replication/test_slow_recovery.py`: the replica recovers once the commits stop, and the case with commits is expected to fail.
+**Rejected.** More parallel downloads only move the threshold. Recovery without the blobs would count a disk that lacks committed data. Slowing the commits would let one disk set every job's pace.
+So a replica that stores less than the jobs add stays behind, as `replica_behind` says, and after another failure commits wait until it has caught up.
+
+**Open.** Key holders grant no lease, because their blobs hold mask seeds, whose deletion must not wait for a slow disk. `test_slow_key_holder_recovers` is expected to fail. A peer that is short of space behaves likewise.
+
+**Tests.** `tests/replication/test_slow_recovery.py` kills the leader or the other follower once the slow replica follows. Its schedules catch six planted variants: a recovery that skips deleted blobs,
+a copy of the readmission that ignores a later promise, and leases that never expire, or keep later blobs, secret blobs or blobs on a nearly full disk. The simulated garbage collector now returns to a leased blob.
+
+**Cost.** Two optional fields in `Query`. While a replica copies, and for 15 s after any start, its peers keep the released blobs of one record. A submission that needs the space of expired jobs can be refused meanwhile.

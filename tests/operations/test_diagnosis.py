@@ -142,6 +142,15 @@ def test_status_names_a_lost_blob_and_no_count_for_a_replica_without_a_record():
     assert digest in lost.message and "backup" in lost.fix and "0 blobs" not in recovering.message
 
 
+def test_lost_blob_names_the_unreachable_coordinator_that_may_have_it():
+    status = create_status(2, "follower", missing_blob_count=1, lost_blobs=("ab" * 32,))
+    status = replace(status, replica=replace(status.replica, possible_holder_ids=("coordinator-3",)))
+    report = diagnose_statuses(create_status(1, "leader"), status, UNREACHABLE)
+    (lost,) = (item for item in report.problems if item.code == "blob_lost")
+    assert f"no reachable coordinator has an intact copy of {'ab' * 32}" in lost.message
+    assert lost.fix.startswith("Start or reconnect coordinator-3") and "Replace no disk" in lost.fix
+
+
 def test_aggregator_problems_are_reported():
     aggregators = [create_health(1, is_live=False), create_health(2, is_draining=True)]
     report = diagnose_statuses(create_status(1, "leader", aggregators))

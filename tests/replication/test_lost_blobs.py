@@ -104,7 +104,6 @@ def test_no_replica_stores_an_uncommitted_record_without_its_lost_blob(name):
     assert "a replica stored a record without its blobs" in violations
 
 
-@pytest.mark.xfail(strict=True, reason="`lost_blobs` requires a denial from every peer")
 def test_status_names_a_blob_that_only_an_unreachable_replica_may_have():
     async def run_schedule():
         cluster, leader, (absent, _) = await start_cluster(3)
@@ -112,7 +111,27 @@ def test_status_names_a_blob_that_only_an_unreachable_replica_may_have():
         delete_every_copy(cluster, digest := leader.image.record.payload.decode().split()[0])
         await leader.participant.replica.verify_blob(digest)
         is_named = await wait_until(lambda: digest in leader.participant.get_status().lost_blobs, 60.0, 0.1)
-        cluster.stop_machines()
-        return leader.participant.get_status().missing_blob_count, is_named
+        status = leader.participant.get_status()
+        assert (is_named, status.missing_blob_count) == (True, 1)
+        assert status.possible_holder_ids == (absent.membership.own_id,)
 
-    assert run_in_virtual_time(run_schedule()) == (1, True)
+        absent.image.blobs[digest], cluster.blocked_links = True, set()
+        assert await wait_until(lambda: digest in leader.image.blobs, 60.0, 0.1)
+        assert await wait_until(lambda: not leader.participant.get_status().lost_blobs, 1.0, 0.1)
+        cluster.stop_machines()
+
+    run_in_virtual_time(run_schedule())
+
+
+def test_status_of_an_isolated_replica_names_no_lost_blob():
+    async def run_schedule():
+        cluster, _, (isolated, _) = await start_cluster(3)
+        cluster.blocked_links = list_links(isolated, cluster.machines.values())
+        isolated.is_damaged = True
+        del isolated.image.blobs[digest := isolated.image.record.payload.decode().split()[0]]
+        await isolated.participant.replica.verify_blob(digest)
+        is_named = await wait_until(lambda: isolated.participant.get_status().lost_blobs, 60.0, 0.1)
+        cluster.stop_machines()
+        return isolated.participant.get_status().missing_blob_count, bool(is_named)
+
+    assert run_in_virtual_time(run_schedule()) == (1, False)

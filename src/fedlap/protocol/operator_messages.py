@@ -343,7 +343,9 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     missing_blob_count: int
     leader_id: str | None
     lost_blobs: tuple[str, ...] = ()
-    """The digests of the first few missing blobs of which no peer has an intact copy either."""
+    """The digests of the first few missing blobs of which no reachable peer has an intact copy either."""
+    possible_holder_ids: tuple[str, ...] = ()
+    """The unreachable peers that may have one of `lost_blobs`."""
     awaited_peer_ids: tuple[str, ...] = ()
     """Peers without which recovery or a commit cannot proceed."""
     silent_peer_ids: tuple[str, ...] = ()

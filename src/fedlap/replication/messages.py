@@ -82,6 +82,10 @@ class Query(Message, frozen=True, tag="query"):
     """Asks for `has_unreferenced_blob` and `unreferenced_blobs`."""
     is_stopping: bool = False
     """The sender is about to stop, so a leader excludes absent replicas at once."""
+    starts_lease: bool = False
+    """The sender may copy the returned record, so the replica postpones the deletion of its blobs."""
+    leased_position: tuple[Count, Count] | None = None
+    """The sender still copies the record at this position, and renews its lease."""
 
 
 class Prepare(Message, frozen=True, tag="prepare"):

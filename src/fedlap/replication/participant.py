@@ -15,7 +15,7 @@ from fedlap.replication.exclusion import FINAL_STAGE
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.messages import Accept, Query, ReplicaState, Resign
 from fedlap.replication.quorum import Broadcaster, Replies, open_broadcaster, try_request
-from fedlap.replication.recovery import UNUSED_PROMISE, backfill_blobs, recover_replica
+from fedlap.replication.recovery import UNUSED_PROMISE, backfill_blobs, copy_readmission, recover_replica
 from fedlap.replication.replica import Replica
 from fedlap.replication.superseded_blobs import release_superseded_blobs
 from fedlap.runtime.tasks import run_all, run_until_first_exit
@@ -57,7 +57,7 @@ class Participant:
         await self.replica.load_state()
         probes = [self._watch_disk()]
         if self._membership.peer_ids:
-            probes.append(self._watch_link())
+            probes += [self._watch_link(), copy_readmission(self.replica)]
         probes.append(release_superseded_blobs(self.replica))
         probes += map(self._keep_connections, self._membership.peer_ids)
         try:
@@ -89,6 +89,10 @@ class Participant:
         leadership = self._leadership if is_leader else None
         exclusion = replica.record.exclusion
         pending_blobs = () if replica.is_recovered else replica.fetcher.pending_blobs
+        holder_ids = replica.fetcher.possible_holder_ids
+        lost_blobs = sorted(replica.missing_blobs & replica.lost_blobs.union(holder_ids))[
+            :_MAX_REPORTED_BLOBS
+        ]
         return ReplicaStatus(
             node_id=self._membership.own_id,
             role="leader" if is_leader else "follower" if replica.is_voter else "recovering",
@@ -96,7 +100,10 @@ class Participant:
             record_epoch=replica.record.epoch,
             record_index=replica.record.index,
             missing_blob_count=len(replica.missing_blobs.union(pending_blobs)),
-            lost_blobs=tuple(sorted(replica.lost_blobs & replica.missing_blobs)[:_MAX_REPORTED_BLOBS]),
+            lost_blobs=tuple(lost_blobs),
+            possible_holder_ids=tuple(
+                sorted({key for item in lost_blobs for key in holder_ids.get(item, ())})
+            ),
             has_missing_index=bool(replica.live_blobs.unread_indexes)
             or any(map(replica.live_blobs.has_links, replica.missing_blobs)),
             leader_id=leader_id,

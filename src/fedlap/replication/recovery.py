@@ -1,9 +1,9 @@
-"""Catching up: the recovery that every start runs, and the backfill of blobs that are lost later."""
+"""Catching up: the recovery at every start, the copy of a readmission, and the backfill of lost blobs."""
 
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Coroutine
 
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import UnavailableError
@@ -21,9 +21,14 @@ from fedlap.replication.lineage import (
 from fedlap.replication.messages import EMPTY_RECORD, Query, Record, ReplicaState
 from fedlap.replication.quorum import Broadcaster, Replies, try_request
 from fedlap.replication.replica import Replica
+from fedlap.replication.storage.blob_leases import LEASE_SECONDS
+from fedlap.runtime.tasks import run_until_first_exit
 
 RETRY_SECONDS = 0.5
 _FOUNDING_POLL_SECONDS = 0.1
+_RENEWAL_SECONDS = LEASE_SECONDS / 5
+READMISSION_TIMEOUT_SECONDS = 10.0
+"""For this long a readmitted replica waits until an Accept has replaced the record that excludes it."""
 UNUSED_PROMISE = 1
 """Releases before 0.4.0 promised this epoch at their first start, before any record existed."""
 
@@ -87,7 +92,7 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
     """Copy the highest promise and record of the lineage that a recovery quorum continues, with its blobs."""
     while not replica.is_recovered:
         replies = await broadcaster.collect_replies(
-            Query(includes_record=True),
+            Query(includes_record=True, starts_lease=True),
             lambda replies: _can_recover(replica, replies),
             needs_confirmation=True,
         )
@@ -111,8 +116,9 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
         promises = [reply.promised_epoch for key, reply in replies.items() if key in choice.member_ids]
         replica.recovery_record = record
         try:
-            await replica.store_promise(max(promises, default=0))
-            await replica.store_record(record, choice.holder_id, is_recovery=True)
+            await run_until_first_exit(
+                _store_choice(replica, choice, max(promises, default=0)), *_renew_leases(replica, record)
+            )
         except (UnavailableError, OSError) as error:
             logger.warning("recovery of record %s failed and is retried: %s", record.position, error)
             await asyncio.sleep(RETRY_SECONDS)
@@ -130,12 +136,65 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
             )
 
 
+async def _store_choice(replica: Replica, choice: Choice, promised_epoch: int) -> None:
+    await replica.store_promise(promised_epoch)
+    await replica.store_record(choice.record, choice.holder_id, is_recovery=True)
+
+
+def _renew_leases(replica: Replica, record: Record) -> list[Coroutine[None, None, None]]:
+    """Return one endless coroutine per peer, so that a silent peer delays no other's renewal."""
+
+    async def renew_lease(peer_id: str) -> None:
+        while True:
+            await asyncio.sleep(_RENEWAL_SECONDS)
+            await try_request(replica.network, peer_id, Query(leased_position=record.position))
+
+    return [renew_lease(peer_id) for peer_id in replica.membership.peer_ids]
+
+
+async def copy_readmission(replica: Replica) -> None:
+    """Replace a record that excludes this replica, if each Accept loses a blob to a later commit."""
+    previous_epoch = None
+    while True:
+        await asyncio.sleep(READMISSION_TIMEOUT_SECONDS)
+        is_excluded = replica.membership.own_id in replica.record.exclusion.node_ids
+        is_readmitted = replica.is_recovered and replica.nonvoter_epoch is None
+        epoch = replica.leader_epoch if is_excluded and is_readmitted else None
+        if epoch is not None and epoch == previous_epoch:
+            await _copy_leader_record(replica, epoch)
+        previous_epoch = epoch
+
+
+async def _copy_leader_record(replica: Replica, epoch: int) -> None:
+    """This has the effect of a delayed Accept, because a leader stores a record before it sends it."""
+    if (leader_id := replica.membership.get_epoch_owner(epoch)) == replica.membership.own_id:
+        return
+    reply = await try_request(replica.network, leader_id, Query(includes_record=True, starts_lease=True))
+    if reply is None or reply.record.epoch != epoch or not replica.is_recovered:
+        return
+
+    async def wait_for_later_epoch() -> None:
+        while replica.promised_epoch <= epoch:
+            await asyncio.sleep(RETRY_SECONDS)
+
+    replica.catch_up_epoch = epoch
+    try:
+        await run_until_first_exit(
+            replica.accept_record(reply.record), wait_for_later_epoch(), *_renew_leases(replica, reply.record)
+        )
+    except (UnavailableError, OSError) as error:
+        logger.warning("the copy of record %s failed and is retried: %s", reply.position, error)
+    finally:
+        replica.catch_up_epoch = None
+
+
 async def backfill_blobs(replica: Replica) -> None:
     """Fetch missing blobs of the current record. Return if that record had to be discarded."""
     while replica.is_recovered:
         record, missing_blobs = replica.record, set(replica.missing_blobs)
         if not missing_blobs:
             replica.lost_blobs = set()
+            replica.fetcher.possible_holder_ids.clear()
             await replica.changes.wait_for_change(RETRY_SECONDS)
             continue
         lost_blobs: set[str] = set()

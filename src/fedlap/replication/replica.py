@@ -28,6 +28,7 @@ from fedlap.replication.messages import (
 )
 from fedlap.replication.quorum import try_request
 from fedlap.replication.storage.blob_graph import BlobGraph, GraphChange, Links
+from fedlap.replication.storage.blob_leases import BlobLeases
 from fedlap.replication.storage.fetcher import BlobFetcher
 from fedlap.runtime.signals import ChangeSignal
 
@@ -42,7 +43,10 @@ logger = logging.getLogger(__name__)
 class Replica:
     """`promised_epoch` and `record` change only after the disk holds the new value."""
 
-    def __init__(self, membership: Membership, disk: Disk, network: Network) -> None:
+    def __init__(
+        self, membership: Membership, disk: Disk, network: Network, *, has_secret_blobs: bool = False
+    ) -> None:
+        """With `has_secret_blobs`, no peer's lease postpones a deletion."""
         self.membership = membership
         self.network = network
         self.fetcher = BlobFetcher(membership, disk, network)
@@ -81,7 +85,11 @@ class Replica:
         """Those that every peer reported absent in the latest complete backfill."""
         self.superseded_blobs: set[str] = set()
         """A committed record after `record` does not reference these, so a full disk deletes them."""
-        self.change_observers: list[Callable[[GraphChange], None]] = []
+        self._leases = BlobLeases()
+        self._has_secret_blobs = has_secret_blobs
+        self.change_observers: list[Callable[[GraphChange], None]] = [self._leases.observe_change]
+        self.catch_up_epoch: int | None = None
+        """While this replica copies a leased record of this epoch, it refuses the epoch's Accepts."""
         self.leader_epoch: int | None = None
         self.successor_id: str | None = None
         """The replica that the latest leader named when it resigned."""
@@ -176,6 +184,7 @@ class Replica:
                 case Query():
                     includes_record, queried_blobs = request.includes_record, request.blobs
                     self._record_query_count += includes_record
+                    self._update_leases(request)
                     if request.is_stopping:
                         self.stop_notice_time = asyncio.get_running_loop().time()
                 case Prepare(epoch, lineage_id):
@@ -186,11 +195,9 @@ class Replica:
                     await self.store_promise(epoch)
                     self._require_member(epoch)
                 case Accept(record, is_committed):
-                    self._require_lineage(record.lineage.id)
-                    self._require_member(record.epoch)
-                    self._require_same_term(record)
-                    if record.epoch >= self.promised_epoch:
-                        await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
+                    if record.epoch == self.catch_up_epoch:
+                        raise UnavailableError(f"{self.membership.own_id} is copying an earlier record")
+                    await self.accept_record(record)
                     is_stored = self.record.position == record.position
                     if is_committed or (is_stored and self._recovery_token in request.commit_tokens):
                         await self.confirm_commit(record)
@@ -249,6 +256,20 @@ class Replica:
             recovery_token=self._recovery_token,
             is_commit_saved=self.saved_commit is self.record,
         )
+
+    async def accept_record(self, record: Record) -> None:
+        self._require_lineage(record.lineage.id)
+        self._require_member(record.epoch)
+        self._require_same_term(record)
+        if record.epoch >= self.promised_epoch:
+            await self.store_record(record, self.membership.get_epoch_owner(record.epoch))
+
+    def _update_leases(self, query: Query) -> None:
+        now = asyncio.get_running_loop().time()
+        if query.starts_lease and not self._has_secret_blobs:
+            self._leases.start_lease(self.record.position, now, self.free_bytes)
+        if query.leased_position is not None:
+            self._leases.renew_lease(query.leased_position, now)
 
     def _is_excluded(self, epoch: int) -> bool:
         return self.membership.get_epoch_owner(epoch) in self.record.exclusion.node_ids
@@ -315,6 +336,7 @@ class Replica:
             is_expired = asyncio.get_running_loop().time() >= self._write_error_expiry_time
             if is_expired and not self.fetcher.is_downloading:
                 self.write_error = None
+        self._leases.expire_leases(asyncio.get_running_loop().time(), self.free_bytes)
 
     @contextmanager
     def _note_write_error(self, duration_seconds: float = math.inf) -> Iterator[None]:
@@ -522,6 +544,8 @@ class Replica:
         if digest in self.superseded_blobs:
             return False
         if self._prefetched_blobs.get(digest, 0.0) > asyncio.get_running_loop().time():
+            return True
+        if self._leases.is_leased(digest):
             return True
         is_graph_known = self.is_recovered and not self.live_blobs.unread_indexes
         return not is_graph_known or digest in self.live_blobs or digest in self._incoming_links

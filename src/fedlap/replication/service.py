@@ -61,10 +61,9 @@ class ReplicationService:
             config.data_directory, self.blobs, has_peers=bool(membership.peer_ids), role=config.role
         )
         self._network = HttpNetwork(node, self.blobs)
-        self._replica = Replica(membership, disk, self._network)
-        self._garbage = GarbageCollector(
-            self._replica, disk, self.blobs, has_secret_blobs=config.role == "key_holder"
-        )
+        has_secret_blobs = config.role == "key_holder"
+        self._replica = Replica(membership, disk, self._network, has_secret_blobs=has_secret_blobs)
+        self._garbage = GarbageCollector(self._replica, disk, self.blobs, has_secret_blobs=has_secret_blobs)
         self._scrubber = Scrubber(self._replica, disk, self.blobs)
         self._commit_file = CommitFile(self._replica, disk, config.data_directory)
         commit_seconds = Histogram(

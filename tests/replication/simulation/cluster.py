@@ -128,7 +128,8 @@ class Machine:
                     continue
                 if self.image.blobs.pop(digest, None) and digest in replica.superseded_blobs:
                     self.cluster.check_superseded_blob(self, digest)
-            previous_blobs = list(replica.live_blobs)
+            leased_blobs = filter(replica._leases.is_leased, previous_blobs)
+            previous_blobs = list(dict.fromkeys([*leased_blobs, *replica.live_blobs]))
 
         while True:
             await asyncio.sleep(self.cluster.random.uniform(0.1, 3.0))

@@ -9,6 +9,7 @@ from fedlap.replication import exclusion, lineage, participant, recovery, supers
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.replica import Replica
 from fedlap.replication.storage.blob_graph import BlobGraph
+from fedlap.replication.storage.blob_leases import BlobLeases
 
 
 class Mutation(NamedTuple):
@@ -142,6 +143,22 @@ LOST_BLOB_MUTATIONS = {
     "any_commit_excuses_a_blob": Mutation(
         Replica, "_are_committed_elsewhere", "not reply.has_unreferenced_blob", "True"
     ),
+}
+
+LEASE_MUTATIONS = {
+    "slow_recovery_skips_deleted_blobs": Mutation(
+        Replica, "_store_record", "if absent_blobs := ", "if absent_blobs := not is_recovery and "
+    ),
+    "readmission_ignores_promises": Mutation(
+        recovery,
+        "_copy_leader_record",
+        "replica.accept_record(reply.record), wait_for_later_epoch()",
+        "replica.store_record(reply.record, leader_id, is_recovery=True)",
+    ),
+    "lease_never_expires": Mutation(BlobLeases, "expire_leases", "now < lease.expiry_time", "True"),
+    "lease_keeps_later_blobs": Mutation(BlobLeases, "observe_change", " - lease.later_blobs", ""),
+    "lease_ignores_free_space": Mutation(BlobLeases, "expire_leases", "free_bytes is None", "True"),
+    "lease_keeps_secret_blobs": Mutation(Replica, "_update_leases", "not self._has_secret_blobs", "True"),
 }
 
 LINEAGE_MUTATIONS = {

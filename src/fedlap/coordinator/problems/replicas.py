@@ -104,15 +104,7 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 "excluded run and can write to their disks.",
             )
         elif replica.lost_blobs:
-            yield Problem(
-                "blob_lost",
-                node_id,
-                f"{node_id} lacks {format_count(replica.missing_blob_count, 'blob')}, and no {wording.noun} "
-                f"has an intact copy of {' or '.join(replica.lost_blobs)}.",
-                "Copy each such file from a backup or a former disk into its data/blobs/; "
-                "see docs/runbook.md#a-disk-is-corrupt."
-                + (" Replace no disk meanwhile." if replica.has_missing_index else ""),
-            )
+            yield Problem("blob_lost", node_id, *_explain_lost_blobs(replica, wording))
         elif replica.missing_blob_count:
             yield Problem(
                 "catching_up",
@@ -124,6 +116,23 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
             message = f"{node_id} is catching up with its peers."
             fix = "Wait. If this persists, check its log and its free disk space."
             yield Problem("catching_up", node_id, message, fix)
+
+
+def _explain_lost_blobs(replica: ReplicaStatus, wording: Wording) -> tuple[str, str]:
+    """Return the message and the fix."""
+    holders = " and ".join(replica.possible_holder_ids)
+    message = (
+        f"{replica.node_id} lacks {format_count(replica.missing_blob_count, 'blob')}, and no "
+        f"{'reachable ' if holders else ''}{wording.noun} has an intact copy of "
+        f"{' or '.join(replica.lost_blobs)}."
+    )
+    fix = (
+        "Copy each such file from a backup or a former disk into its data/blobs/; "
+        "see docs/runbook.md#a-disk-is-corrupt."
+    )
+    if holders:
+        fix = f"Start or reconnect {holders}, which may have the last copy. Otherwise: {fix}"
+    return message, fix + (" Replace no disk meanwhile." if replica.has_missing_index or holders else "")
 
 
 def _describe_restarts(reports: Sequence[ReplicaReport], missing_id: str, wording: Wording) -> str:

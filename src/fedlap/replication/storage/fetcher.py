@@ -39,6 +39,8 @@ class BlobFetcher:
         """Those that the running calls of `fetch_blobs` still await."""
         self.denied_blobs: set[str] = set()
         """Blobs that a majority of the replicas reported absent, while the download from another failed."""
+        self.possible_holder_ids: dict[str, tuple[str, ...]] = {}
+        """By blob that every reachable replica lacks, if those are a majority: the unreachable peers."""
 
     @property
     def is_downloading(self) -> bool:
@@ -90,7 +92,7 @@ class BlobFetcher:
 
     async def _download_blob(self, digest: str, source_id: str) -> bool:
         failure: Exception | None = None
-        denial_count = 0
+        denial_count, unreachable_ids = 0, list[str]()
         async with self._semaphores[source_id]:
             if not await self._disk.find_missing_blobs([digest]):
                 return True
@@ -102,6 +104,7 @@ class BlobFetcher:
                 except UnavailableError as error:
                     self.failed_peer_ids.add(peer_id)
                     self._retry_times[peer_id] = asyncio.get_running_loop().time() + SOURCE_RETRY_SECONDS
+                    unreachable_ids.append(peer_id)
                     failure = error
                 except IntegrityError as error:
                     failure = error
@@ -109,9 +112,14 @@ class BlobFetcher:
                 else:
                     self.failed_peer_ids.discard(peer_id)
                     self.denied_blobs.discard(digest)
+                    self.possible_holder_ids.pop(digest, None)
                     self.fetched_count += 1
                     return True
+        self.possible_holder_ids.pop(digest, None)
         if failure is not None:
+            is_denied_by_reachable_peers = denial_count + len(unreachable_ids) == len(self._peer_ids)
+            if is_denied_by_reachable_peers and 1 + denial_count >= self._majority_count:
+                self.possible_holder_ids[digest] = tuple(sorted(unreachable_ids))
             if denial_count >= self._majority_count:
                 self.denied_blobs.add(digest)
             raise UnavailableError(f"no reachable coordinator has an intact copy of blob {digest}: {failure}")

@@ -1,0 +1,53 @@
+"""Leases that keep the blobs of a replaced record while a peer copies that record. No I/O."""
+
+from dataclasses import dataclass, field
+
+from fedlap.replication.storage.blob_graph import GraphChange
+
+LEASE_SECONDS = 15.0
+MIN_FREE_BYTES = 256 * 2**20
+"""A lease ends when `free_bytes` falls below this, or below half of its value at the lease's start."""
+
+
+@dataclass
+class _Lease:
+    expiry_time: float
+    min_free_bytes: int
+    released_blobs: set[str] = field(default_factory=set)
+    """Blobs of the leased record that a later record has released."""
+    later_blobs: set[str] = field(default_factory=set)
+    """Live blobs that a later record has added."""
+
+
+class BlobLeases:
+    """A lease only postpones deletion. The copying replica still requires every blob of its record."""
+
+    def __init__(self) -> None:
+        self._leases: dict[tuple[int, int], _Lease] = {}
+        """By the position of the leased record."""
+
+    def start_lease(self, position: tuple[int, int], now: float, free_bytes: int | None) -> None:
+        """`position` must be that of the current record."""
+        self._leases.setdefault(position, _Lease(now, max(MIN_FREE_BYTES, (free_bytes or 0) // 2)))
+        self.renew_lease(position, now)
+        self.expire_leases(now, free_bytes)
+
+    def renew_lease(self, position: tuple[int, int], now: float) -> None:
+        if lease := self._leases.get(position):
+            lease.expiry_time = now + LEASE_SECONDS
+
+    def expire_leases(self, now: float, free_bytes: int | None) -> None:
+        self._leases = {
+            position: lease
+            for position, lease in self._leases.items()
+            if now < lease.expiry_time and (free_bytes is None or free_bytes >= lease.min_free_bytes)
+        }
+
+    def observe_change(self, change: GraphChange) -> None:
+        for lease in self._leases.values():
+            lease.released_blobs |= change.released - lease.later_blobs
+            lease.later_blobs |= change.added
+            lease.later_blobs -= change.released
+
+    def is_leased(self, digest: str) -> bool:
+        return any(digest in lease.released_blobs for lease in self._leases.values())
