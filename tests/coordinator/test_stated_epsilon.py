@@ -11,7 +11,6 @@ from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.upgrade import complete_job_records
-from fedlap.key_holder import maintenance
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.coordinator.statement_history import (
@@ -27,12 +26,6 @@ OPEN_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf", allow_plain_updat
 MONTHLY_POLICY = create_monthly_policy(TOTAL_POLICY)
 JANUARY, FEBRUARY = ("2027-01",), ("2027-02",)
 STEP_COUNT = 30
-
-
-@pytest.fixture(autouse=True)
-def disable_compaction(monkeypatch):
-    """MemoryRecord has no grace period, so a concurrent write would delete a compaction's new root."""
-    monkeypatch.setattr(maintenance, "COMPACTION_INTERVAL_SECONDS", 86_400.0)
 
 
 async def change_policy(history, generator):

@@ -7,10 +7,12 @@ import io
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 
 from fedlap.aggregation.masking.masked_format import compute_check_digest
+from fedlap.key_holder import maintenance
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.ledger_entries import sum_costs
 from fedlap.key_holder.revocations import Revocations
@@ -109,6 +111,7 @@ class KeyHolders:
         """Replace the leader with one that knows only the record."""
         if self.task:
             self.task.cancel()
+            await asyncio.wait([self.task])  # MemoryRecord does not fence the writes of a former leader.
         verifier = TokenVerifier(
             self.authority.create_node_credentials("key_holder", "key-holder-1").token_keys
         )
@@ -218,8 +221,15 @@ class KeyHolders:
 
 
 @contextlib.asynccontextmanager
-async def run_key_holders(policy=DEMO_POLICY, record=None, **settings):
-    with ThreadPoolExecutor(2) as executor:
+async def run_key_holders(policy=DEMO_POLICY, record=None, compaction_interval_seconds=86_400.0, **settings):
+    """By default no compaction runs, so the ledger's blobs do not depend on the duration of a test.
+
+    MemoryRecord has no grace period: a write that overlaps a compaction deletes the compaction's new root.
+    """
+    with (
+        ThreadPoolExecutor(2) as executor,
+        mock.patch.object(maintenance, "COMPACTION_INTERVAL_SECONDS", compaction_interval_seconds),
+    ):
         holders = KeyHolders(executor, policy, record or MemoryRecord())
         await holders.restart()
         try:

@@ -7,7 +7,6 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from fedlap.key_holder import maintenance
 from fedlap.key_holder.budgets import Budgets
 from fedlap.key_holder.charge_runs import CHUNK_ROW_COUNT, select_runs_to_merge
 from fedlap.key_holder.cost_ledger import CostLedger, create_batch
@@ -125,7 +124,6 @@ async def test_damaged_run_is_repaired_or_refused_and_never_lowers_a_cost(damage
 
 
 async def test_rounds_are_released_while_a_compaction_waits_for_the_followers(monkeypatch):
-    monkeypatch.setattr(maintenance, "COMPACTION_INTERVAL_SECONDS", 0.01)
     is_waiting, is_copied = asyncio.Event(), asyncio.Event()
 
     async def copy_slowly(record, digests):
@@ -133,7 +131,7 @@ async def test_rounds_are_released_while_a_compaction_waits_for_the_followers(mo
         await is_copied.wait()
 
     monkeypatch.setattr(MemoryRecord, "prefetch_blobs", copy_slowly)
-    async with run_key_holders(POLICY, rounds=12, fleet_size=8) as holders:
+    async with run_key_holders(POLICY, compaction_interval_seconds=0.01, rounds=12, fleet_size=8) as holders:
         for number in range(1, 7):
             await holders.release_round(await holders.accept_updates(2, number), number)
             if number == 2:
