@@ -1,12 +1,16 @@
-"""How many threads sum a round's masks ahead of its release."""
+"""How many threads generate a round's masks ahead of its release."""
 
 import asyncio
+import threading
 from concurrent.futures import Executor, Future
 
 import pytest
 
+from fedlap.key_holder import envelopes
+from fedlap.protocol.privacy import PrivacyPolicy
 from tests.key_holder.service import run_key_holders
 from tests.support.cluster import wait_until
+from tests.support.masking import create_range_query
 
 
 class CountingExecutor(Executor):
@@ -45,3 +49,30 @@ async def test_only_a_new_leader_sums_the_recorded_masks_on_more_than_two_thread
             await holders.accept_updates(2)
         await wait_until(lambda executor=executor, count=call_count: executor.call_count == count)
         assert executor.max_pending_count == expected_count
+
+
+@pytest.mark.xfail(strict=True, reason="a cancelled request discards the results of its threads")
+async def test_requests_that_time_out_generate_each_mask_once(monkeypatch):
+    sample_mask, seeds, may_finish = envelopes.sample_mask, [], threading.Event()
+
+    def sample_after_event(header, seed, *arguments):
+        seeds.append(seed)
+        may_finish.wait()
+        return sample_mask(header, seed, *arguments)
+
+    monkeypatch.setattr(envelopes, "sample_mask", sample_after_event)
+    policy = PrivacyPolicy(min_sum_size=3)
+    async with run_key_holders(policy, parameter_count=200_000, upload_bits=16) as holders:
+        assert holders.job.descriptor.format_version == 6
+        updates = [holders.create_update(index) for index in range(2)]
+        queries = [create_range_query(payload, item.digest) for payload, item in updates]
+        try:
+            for _ in range(3):
+                request = asyncio.create_task(holders.send_queries(queries))
+                await wait_until(lambda: len(seeds) >= len(queries))
+                await asyncio.wait([request], timeout=0.01)
+                assert request.cancel()
+        finally:
+            may_finish.set()
+        assert len(await holders.send_queries(queries)) == len(queries)
+    assert sorted(seeds) == sorted(query.seed for query in queries)
