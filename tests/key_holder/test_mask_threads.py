@@ -51,7 +51,6 @@ async def test_only_a_new_leader_sums_the_recorded_masks_on_more_than_two_thread
         assert executor.max_pending_count == expected_count
 
 
-@pytest.mark.xfail(strict=True, reason="a cancelled request discards the results of its threads")
 async def test_requests_that_time_out_generate_each_mask_once(monkeypatch):
     sample_mask, seeds, may_finish = envelopes.sample_mask, [], threading.Event()
 

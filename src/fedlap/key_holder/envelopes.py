@@ -49,15 +49,25 @@ class EnvelopeChecker:
         self._opened: dict[UploadHint, _OpenedEnvelope] = {}
         self._opened_counts: Counter[str] = Counter()
         self._opened_ahead: dict[UploadHint, _OpenedEnvelope | None] = {}
+        self._opening_task: asyncio.Task[None] | None = None
 
     async def open_ahead(self, items: Iterable[UploadHint | RangeQuery]) -> None:
-        """Open the envelopes of the next calls on threads, if the range check generates whole masks."""
+        """Open the envelopes of the next calls on threads, if the range check generates whole masks.
+
+        Calls must not overlap. The work of a cancelled call is kept, because its request will be repeated.
+        """
         if self._descriptor.format_version == FULL_CHECK_FORMAT_VERSION:
+            if self._opening_task is not None:
+                await asyncio.wait([self._opening_task])
             hints = {UploadHint(item.prefix, item.seed) for item in items}.difference(self._opened)
-            envelopes = await asyncio.gather(
-                *(asyncio.to_thread(self._open_envelope, item) for item in hints)
-            )
-            self._opened_ahead = dict(zip(hints, envelopes, strict=True))
+            self._opening_task = asyncio.create_task(self._open_on_threads(hints))
+            await asyncio.shield(self._opening_task)
+
+    async def _open_on_threads(self, hints: set[UploadHint]) -> None:
+        envelopes = await asyncio.gather(*(asyncio.to_thread(self._open_envelope, item) for item in hints))
+        self._opened_ahead = dict(zip(hints, envelopes, strict=True))
+        for hint in hints:
+            self._load_envelope(hint)
 
     def prepare_check(self, hint: UploadHint) -> Mask | None:
         """Return the mask of `hint` if it is worth summing ahead."""
