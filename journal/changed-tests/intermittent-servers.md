@@ -6,3 +6,8 @@ or advances `time.monotonic` at random, which equals a pause of the whole proces
 | Test or fixture | Cause | Failures before | Failures after | Change, and why it is as strict |
 |---|---|---|---|---|
 | `key_holder/service.py`: `run_key_holders`, which about 400 tests use | The leader compacts the cost ledger every 2 s of real time, so only in a slow run. `MemoryRecord` has no grace period and no fencing: an overlapping write deleted the compaction's root, and a former leader's compaction overwrote its successor's record. A compaction also changes `store.state`, which `test_merge.py` compares | 7 tests in one run (pauses, 2 s) | 0 of 470 with the product's interval at 1 ms | No compaction unless a test passes `compaction_interval_seconds`, as in every fast run. `test_cost_ledger.py`'s test of the compaction keeps its 0.01 s. `restart` awaits the former leader. `test_stated_epsilon.py` loses its own copy of this setting |
+| `aggregator/test_cut_off_uploads.py::test_cut_off_aggregator_does_not_answer_received_to_a_stale_update` | The test removes aggregator-2 from the scripted leader's addresses. Aggregators register every second, so it could return and get the views | 2 of 2 (pauses, 2 s; jumps, 1.5 s) | 0 of 12 (jumps, 1.5 s) | The leader ignores registrations from the cut on. No assertion changed |
+| `replication/test_service.py`: `find_leader` | It returned the first active leader. A candidate whose own promise was delayed then deposed that leader during the test's write | 1 in one run (pauses, 2 s) | 0 of 187 (pauses, 1 s) | It waits until all voters name the same leader |
+| `replication/test_staggered_commit.py`, and every test that counts downloads | A round trip of 20 ms makes a peer distant, and it then gets small blobs with the record. The gate saw no download | 1 in one run (pauses, 2 s); the cause is inferred from the code | In the same 187 | `replication/conftest.py` fixes the round trip at 1 ms, as one test already did. Tests of distant peers set their own |
+| `replication/test_leader_timeout.py` | A sleep of 1 s stood for the arrival of a heartbeat | Found by reading | In the same 187 | It waits until both followers have the timeout |
+| `coordinator/test_service.py::test_failure_case_04_resources_level_off_over_300_rounds`, `issuer/test_revocation_sequences.py` | They took 212 s and 112 s with 14 workers on 6 cores, and the general timeouts are 240 s and 300 s | 1 of 1 and 1 of 4 (pauses, 2 s), while still making progress | Not repeated | The timeout is 900 s. Neither test is about a duration |

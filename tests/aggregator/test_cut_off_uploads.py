@@ -4,6 +4,7 @@
 async def test_cut_off_aggregator_does_not_answer_received_to_a_stale_update(leader):
     payload = leader.create_payload(1, 0)
     await leader.assign_clients(["late", "punctual"], leader.urls[1])
+    leader.ignores_registrations = True
     cut_off_address = leader.addresses.pop("aggregator-2")
     for number in (1, 2):
         await leader.send_upload("punctual", number, leader.create_payload(number, number))

@@ -174,9 +174,13 @@ async def test_failure_case_14_a_nan_loss_leaves_the_status_valid_json(tmp_path)
     assert any(summary["diverged_count"] == 1 and 0 < summary["train_loss"] < 2 for summary in history)
 
 
+@pytest.mark.timeout(900)
 async def test_failure_case_04_resources_level_off_over_300_rounds(tmp_path):
     async def measure_servers(version):
-        await wait_for_status(cluster.operator, "tiny", lambda status: status.latest_version >= version)
+        async def has_version():
+            return (await cluster.operator.get_job("tiny")).latest_version >= version
+
+        await wait_until(has_version, 600)
         processes = [psutil.Process(process.pid) for process in cluster.processes.values()]
         return sum(process.num_fds() for process in processes), sum(
             process.memory_info().rss for process in processes

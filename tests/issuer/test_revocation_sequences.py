@@ -120,6 +120,7 @@ class Deployment:
                 assert await list_accepting_nodes(directory, profile) == []
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("seed", range(4))
 async def test_no_sequence_of_faults_and_procedures_readmits_a_device(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(reporter, "INTERVAL_SECONDS", 0.1)

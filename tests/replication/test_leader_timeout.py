@@ -30,10 +30,10 @@ async def test_followers_outwait_a_stall_within_the_leaders_timeout(
     resumed.set()
     monkeypatch.setattr(HttpNetwork, "send_request", send_after_stall)
     async with run_services(tmp_path, 3) as services:
-        _, leadership = await find_leader(services)
-        await wait_until(lambda: all(service.get_status().leader_id for service in services))
+        leader, leadership = await find_leader(services)
         leadership.timeout_seconds = timeout_seconds
-        await asyncio.sleep(1.0)
+        followers = [service._replica for service in services if service is not leader]
+        await wait_until(lambda: all(item.leader_timeout_seconds == timeout_seconds for item in followers))
 
         monkeypatch.setattr(Replica, "clear_leader_epoch", record_forgotten_leader)
         resumed.clear()

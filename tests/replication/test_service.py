@@ -59,10 +59,16 @@ async def run_services(directory, replica_count):
 
 
 async def find_leader(services):
-    leaders = await wait_until(
-        lambda: [service for service in services if service.get_status().role == "leader"]
-    )
-    return leaders[0], await leaders[0].acquire_leadership()
+    """Wait until all voters name one leader. Before that, a delayed candidate can still depose it."""
+
+    def get_accepted_leader():
+        statuses = {service: service.get_status() for service in services}
+        leader_ids = {status.leader_id for status in statuses.values() if status.role != "recovering"}
+        leaders = (service for service, status in statuses.items() if leader_ids == {status.node_id})
+        return next(leaders, None)
+
+    leader = await wait_until(get_accepted_leader)
+    return leader, await leader.acquire_leadership()
 
 
 def end_grace(service, digest):
@@ -428,8 +434,6 @@ async def test_first_scrub_hashes_only_the_blobs_that_changed_since_their_write(
 
 
 async def test_follower_with_a_full_disk_deletes_expired_blobs_before_it_downloads(tmp_path, monkeypatch):
-    # On a loaded machine a peer seems distant, and would get the blob with the record instead of a download.
-    monkeypatch.setattr(HttpNetwork, "get_round_trip_seconds", lambda network, peer_id: 0.001)
     async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
         full = next(service for service in services if service is not leader)

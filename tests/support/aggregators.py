@@ -77,6 +77,8 @@ class ScriptedLeader:
         self.blobs: dict[str, bytes] = {}
         self.fetch_counts: collections.Counter[str] = collections.Counter()
         self.addresses: dict[str, AggregatorAddress] = {}
+        self.ignores_registrations = False
+        """Aggregators register every second, which restores an entry that a test removed from `addresses`."""
         self.paused_node_ids: set[str] = set()
         self.epoch = 1
         self.ended_job_ids: tuple[str, ...] = ()
@@ -98,7 +100,8 @@ class ScriptedLeader:
     def create_routes(self, node_id: str) -> list[web.RouteDef]:
         async def register_aggregator(request: web.Request) -> web.Response:
             address = await read_message(request, AggregatorAddress)
-            self.addresses[address.node_id] = address
+            if not self.ignores_registrations:
+                self.addresses[address.node_id] = address
             return create_response()
 
         async def get_blob(request: web.Request) -> web.Response:
