@@ -5,6 +5,8 @@ import subprocess
 import sys
 import threading
 
+import pytest
+
 from fedlap.client import serve_client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.transport.config import write_access_profile
@@ -145,3 +147,60 @@ async def test_process_exits_after_a_private_job_although_its_trainer_hangs(job:
     async with run_devices(peer):
         arguments = ["-c", HUNG_CLIENT_PROGRAM, job.directory / "device.toml", device.directory]
         await asyncio.to_thread(subprocess.run, [sys.executable, *arguments], check=True, timeout=120)
+
+
+# Exit hooks run in reverse order, so the client's first event waits until the shutdown has started.
+BACKGROUND_CLIENT_PROGRAM = """
+import sys, threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from fedlap.client import load_access_profile, run_client
+from tests.support.trainer import TinyTrainer
+start_event, shutdown_event = threading.Event(), threading.Event()
+def observe_event(event):
+    start_event.set()
+    shutdown_event.wait()
+def run_application():
+    if sys.argv[3] == "late":
+        start_event.set()
+        threading.main_thread().join()
+    profile = load_access_profile(Path(sys.argv[1]))
+    run_client(profile, Path(sys.argv[2]), TinyTrainer(), stop_after_job=True, observer=observe_event)
+    print("finished")
+if sys.argv[3] == "executor":
+    ThreadPoolExecutor().submit(run_application)
+else:
+    threading.Thread(target=run_application, daemon=sys.argv[3] == "daemon").start()
+start_event.wait()
+if sys.argv[3] != "daemon":
+    threading._register_atexit(shutdown_event.set)
+"""
+EXECUTORS_STOP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="executors shut down first")
+
+
+async def run_background_client(job: TinyJob, mode: str) -> subprocess.CompletedProcess[str]:
+    device, peer = job.create_devices()
+    write_access_profile(path := job.directory / "device.toml", device.profile)
+    command = [sys.executable, "-c", BACKGROUND_CLIENT_PROGRAM, path, device.directory, mode]
+    async with run_devices(peer):
+        return await asyncio.to_thread(
+            subprocess.run, command, check=True, capture_output=True, text=True, timeout=300
+        )
+
+
+@EXECUTORS_STOP
+@pytest.mark.parametrize("mode", ["thread", "executor"])
+async def test_client_on_a_non_daemon_thread_outlives_the_main_thread(job: TinyJob, mode: str) -> None:
+    await job.submit_job(rounds=2)
+    result = await run_background_client(job, mode)
+    assert result.stdout == "finished\n", result.stderr
+
+
+async def test_client_on_a_daemon_thread_ends_with_the_main_thread(job: TinyJob) -> None:
+    await job.submit_job(rounds=10_000)
+    assert (await run_background_client(job, "daemon")).stdout == ""
+
+
+@EXECUTORS_STOP
+async def test_client_that_starts_after_the_main_thread_has_ended_names_the_remedy(job: TinyJob) -> None:
+    assert "call join() on the client's thread" in (await run_background_client(job, "late")).stderr

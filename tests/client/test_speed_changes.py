@@ -9,6 +9,7 @@ import pytest
 
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.client import events
+from fedlap.client.compute.suspension_monitor import _MIN_PAUSE_NANOSECONDS
 from fedlap.client.interfaces import ClientRecord, JobCharges, PendingRound, PrivacyLedger
 from fedlap.client.state import operations as ops
 from fedlap.client.state.pacing import RoundTimes, StepProgress
@@ -33,6 +34,10 @@ PAYS_IN_FULL = pytest.mark.xfail(
 KEEPS_FIRST_PACE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a later measurement would show the load of the chats"
 )
+UNDETECTED_SUSPENSION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a trainer's load can imitate a suspension below 1.25 s"
+)
+NO_HEARTBEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job runs no heartbeat")
 PLAIN_SETTINGS = {"round_seconds": 1, "secure_aggregation": False}
 
 
@@ -208,7 +213,9 @@ def test_corruption_that_a_collection_reports_discards_the_running_round_too():
 
 def suspend_process(client, seconds):
     """The heartbeat runs in real time, so its record of a virtual suspension is written here."""
-    client.learner._suspensions._pauses[-1] = 1e9 * time.monotonic(), 1e9 * (time.monotonic() + seconds)
+    monitor = client.learner._suspensions
+    if monitor._thread.is_alive() and 1e9 * seconds > _MIN_PAUSE_NANOSECONDS:
+        monitor._pauses[-1] = 1e9 * time.monotonic(), 1e9 * (time.monotonic() + seconds)
     asyncio.get_running_loop().advance_clock(seconds)
 
 
@@ -239,12 +246,23 @@ async def test_round_is_skipped_if_over_half_of_it_is_suspended_whatever_the_tra
     assert [item.step_count is None for item in rounds] == [is_skipped, False]
 
 
+@pytest.mark.parametrize(
+    ("settings", "suspension_seconds"),
+    [
+        pytest.param({}, 1.3, id="private"),
+        pytest.param({"round_seconds": 2, "secure_aggregation": False}, 1.3, id="plain", marks=NO_HEARTBEAT),
+        pytest.param({}, 0.9, id="short", marks=UNDETECTED_SUSPENSION),
+    ],
+)
 @pytest.mark.parametrize("start_seconds", [1.65, 2.01], ids=["in_last_step", "in_grace"])
 @use_virtual_clock
-async def test_step_that_resumes_near_the_collection_time_is_collected(tmp_path, start_seconds):
+async def test_step_that_resumes_near_the_collection_time_is_collected(
+    tmp_path, start_seconds, settings, suspension_seconds
+):
     observations = []
     for step_seconds, has_result in ((0.53, True), (1000.0, False)):
-        async with load_client(tmp_path / str(has_result), trainer := ResizingTrainer()) as client:
+        trainer = ResizingTrainer()
+        async with load_client(tmp_path / str(has_result), trainer, **settings) as client:
 
             def run_step(step_seconds=step_seconds, train_step=trainer.train_step):
                 for _ in range(10):  # Unlike one sleep, these make no progress during the suspension.
@@ -252,7 +270,7 @@ async def test_step_that_resumes_near_the_collection_time_is_collected(tmp_path,
                 return train_step()
 
             trainer.step_seconds, trainer.train_step = 1e-6, run_step
-            asyncio.get_running_loop().call_later(start_seconds, suspend_process, client, 1.3)
+            asyncio.get_running_loop().call_later(start_seconds, suspend_process, client, suspension_seconds)
             result = await client.train_round()
         assert result.step_count == (LOCAL_STEPS if has_result else 0)
         observations.append(result.observation)
