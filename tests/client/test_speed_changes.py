@@ -37,7 +37,6 @@ KEEPS_FIRST_PACE = pytest.mark.xfail(
 UNDETECTED_SUSPENSION = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a trainer's load can imitate a suspension below 1.25 s"
 )
-NO_HEARTBEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job runs no heartbeat")
 PLAIN_SETTINGS = {"round_seconds": 1, "secure_aggregation": False}
 
 
@@ -250,7 +249,7 @@ async def test_round_is_skipped_if_over_half_of_it_is_suspended_whatever_the_tra
     ("settings", "suspension_seconds"),
     [
         pytest.param({}, 1.3, id="private"),
-        pytest.param({"round_seconds": 2, "secure_aggregation": False}, 1.3, id="plain", marks=NO_HEARTBEAT),
+        pytest.param({"round_seconds": 2, "secure_aggregation": False}, 1.3, id="plain"),
         pytest.param({}, 0.9, id="short", marks=UNDETECTED_SUSPENSION),
     ],
 )

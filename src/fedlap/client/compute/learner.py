@@ -60,7 +60,7 @@ class TrainerLearner:
         self._schedule: ScheduledCalls | None = None
         self._first_measurements = FirstMeasurements()
         self._suspensions = SuspensionMonitor()
-        """It runs only while a private job is loaded."""
+        """It runs only while a job with a schedule is loaded."""
         self._has_ended_schedule = False
         """Since the last load."""
         self._example_count, self._garbage_collection_seconds = 0, 0.0
@@ -98,7 +98,7 @@ class TrainerLearner:
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         await self._end_schedule()
         self._job, self._has_ended_schedule = job, False
-        if job.guarantee is not None:
+        if has_schedule(job):
             self._suspensions = SuspensionMonitor()
             self._suspensions.start_thread()
         self._example_count = await self._call_trainer(self._blocks.load_model, job, block_digests)
