@@ -175,7 +175,6 @@ start_event.wait()
 if sys.argv[3] != "daemon":
     threading._register_atexit(shutdown_event.set)
 """
-EXECUTORS_STOP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="executors shut down first")
 
 
 async def run_background_client(job: TinyJob, mode: str) -> subprocess.CompletedProcess[str]:
@@ -188,7 +187,6 @@ async def run_background_client(job: TinyJob, mode: str) -> subprocess.Completed
         )
 
 
-@EXECUTORS_STOP
 @pytest.mark.parametrize("mode", ["thread", "executor"])
 async def test_client_on_a_non_daemon_thread_outlives_the_main_thread(job: TinyJob, mode: str) -> None:
     await job.submit_job(rounds=2)
@@ -201,6 +199,23 @@ async def test_client_on_a_daemon_thread_ends_with_the_main_thread(job: TinyJob)
     assert (await run_background_client(job, "daemon")).stdout == ""
 
 
-@EXECUTORS_STOP
 async def test_client_that_starts_after_the_main_thread_has_ended_names_the_remedy(job: TinyJob) -> None:
     assert "call join() on the client's thread" in (await run_background_client(job, "late")).stderr
+
+
+# The child runs the exit hooks, as a worker of PyTorch's DataLoader does.
+FORKING_PROGRAM = """
+import asyncio, multiprocessing, threading
+from fedlap.client.interpreter_shutdown import delay_interpreter_shutdown
+@delay_interpreter_shutdown()
+async def run_child():
+    (process := multiprocessing.get_context("fork").Process(target=int, daemon=True)).start()
+    process.join(120)
+    print(process.exitcode)
+(thread := threading.Thread(target=asyncio.run, args=(run_child(),))).start()
+thread.join()
+"""
+
+
+def test_forked_child_does_not_wait_for_the_client_of_its_parent() -> None:
+    assert subprocess.check_output([sys.executable, "-c", FORKING_PROGRAM], text=True, timeout=300) == "0\n"
