@@ -1,4 +1,4 @@
-// The update encoder (docs/formats.md, "Update").
+// The update encoder (src/fedlap/codec/README.md, "Plain update").
 
 import { decodeFloat, encodeFloat } from "./floats.mjs";
 import { encodeStatistics } from "./statistics.mjs";

@@ -1,3 +1,3 @@
-"""The unit in which a plain update's values are quantised. See docs/formats.md."""
+"""The unit in which a plain update's values are quantised. See README.md."""
 
 GROUP_PARAMETERS = 128

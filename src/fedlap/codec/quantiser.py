@@ -1,4 +1,4 @@
-"""Kernels that write and measure one chunk of an update: scales, then codes. See docs/formats.md."""
+"""Kernels that write and measure one chunk of an update: scales, then codes. See README.md."""
 
 from typing import Any
 

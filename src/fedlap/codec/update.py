@@ -1,4 +1,4 @@
-"""The update payload: a header and independent chunks of quantised values. See docs/formats.md."""
+"""The update payload: a header and independent chunks of quantised values. See README.md."""
 
 import hashlib
 import math

@@ -1,4 +1,4 @@
-"""What a masked job trains and how fast, as rules that were fitted to measurements. See docs/quality.md."""
+"""What a masked job trains and how fast, as rules that were fitted to measurements. See ../README.md."""
 
 import math
 from statistics import fmean

@@ -1,4 +1,4 @@
-"""The update format and the arithmetic of docs/formats.md, in plain NumPy and without fedlap.codec."""
+"""The formats and arithmetic of the codec's and aggregation's READMEs, in NumPy and without fedlap.codec."""
 
 import math
 from dataclasses import dataclass

@@ -1,6 +1,6 @@
 """A chat template as a table of the text around each role's content. See journal/compiled-templates.md.
 
-The table is data: no step of its use depends on what a message says. The format is in docs/device.md.
+The table is data: no step of its use depends on what a message says. The format is in ../README.md.
 """
 
 import re
