@@ -19,9 +19,9 @@ SIGCONT was rejected as the signal, because a phone's freezer sends none.
 **Tests.** `tests/client/test_suspension_monitor.py` stops a real process, and holds the interpreter lock for as long. `tests/client/test_speed_changes.py` has the shares and the repetition.
 Its `test_round_that_a_suspension_covers_is_skipped_or_completed` now also writes the heartbeat's record: a jump of the virtual clock alone is what a held lock looks like. The script passes.
 
-**Cost.** The thread runs while a private job is loaded, and closing the client waits up to 0.25 s for it. A skipped round's steps are lost.
+**Cost.** The thread runs while a job with a schedule is loaded, and closing the client waits up to 0.25 s for it. A skipped round's steps are lost.
 
-**What remains.** A shorter suspension, or many of under a second, cost in full. Only a trainer that stalls the whole device for half a round, as by exhausting its memory, could cause a skip. That also delays every request.
+**What remains.** A shorter suspension, or [many of under a second](r6-new-short-suspension.md), cost in full. Only a trainer that stalls the whole device for half a round, as by exhausting its memory, could cause a skip. That also delays every request.
 
 ## A sudden slowdown stays open
 

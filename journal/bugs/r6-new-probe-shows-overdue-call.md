@@ -7,7 +7,7 @@
 **Fix.** A private job keeps the schedule that was measured at its load. The trainer still gets its `measure_steps` calls at the same public times, and sizes its steps by them. Jobs without a guarantee follow the speed as before.
 
 **Why no later measurement can be used.** Suppose that the schedule follows a slowdown when no call is overdue. To hide a call, it must then also follow that slowdown beside the call, and must not follow the call's own load at a constant speed.
-The measurement is the same in both cases, and the library cannot stop a native call.
+The measurement is the same in both cases, and the library cannot stop a native call. [The full argument](r6-H2-slow-first-measurement.md#no-signal-can-renew-the-pace) covers later jobs and other signals.
 
 | Rejected | Why |
 |---|---|

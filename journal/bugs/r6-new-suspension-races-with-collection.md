@@ -14,5 +14,10 @@ The script passes: 0 of 54 rounds, and 0 of 102 with `--late`. The comparison of
 
 **Cost.** An upload starts up to one grace after such a suspension.
 
-**What remains.** The heartbeat detects no gap below 1.25 s, and the system's scheduling latency counts towards that threshold.
-A job without noise runs no heartbeat, so with `round_seconds` it can still lose such a round's steps, which costs no budget.
+**What remains.** The heartbeat detects [no gap below 1.25 s](r6-new-short-suspension.md), and the system's scheduling latency counts towards that threshold.
+
+## A job without noise
+
+It ran no heartbeat, so with `round_seconds` it still lost such a round's steps. Now every job with a schedule runs one, at the cost of that thread.
+The `plain` cases of `test_step_that_resumes_near_the_collection_time_is_collected` show it, on a virtual clock. No script repeats it with real processes.
+The tests' `suspend_process` now records a pause only if a heartbeat runs and would detect it.
