@@ -1,5 +1,6 @@
 """Process-wide settings of every test run."""
 
+import gc
 import os
 
 import pytest
@@ -11,6 +12,11 @@ from tests.support.hash_seed import restart_with_fixed_hash_seed
 def pytest_configure(config):
     with config.pluginmanager.getplugin("capturemanager").global_and_fixture_disabled():
         restart_with_fixed_hash_seed()
+
+
+def pytest_collection_finish():
+    """A full garbage collection of the imported modules would stop all threads of a worker for a second."""
+    gc.freeze()
 
 
 def pytest_xdist_auto_num_workers():

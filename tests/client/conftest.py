@@ -7,7 +7,9 @@ from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from fedlap.client.state.assignments import Assignments
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.protocol.errors import FedlapError
 from tests.client.job import TinyJob
@@ -31,3 +33,14 @@ async def job(cluster: LocalCluster, tmp_path: Path) -> AsyncIterator[TinyJob]:
         yield job
         with contextlib.suppress(FedlapError):
             await job.operator.control_job(job.job_id, "cancel")
+
+
+@pytest.fixture
+def ignore_deadlines(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A pause makes a client shorten or skip a round, and only the oldest round's deadline is extended."""
+    replace_assignments = Assignments.replace_assignments
+
+    def remove_deadlines(self, assignments, now):
+        return replace_assignments(self, [replace(item, deadline_seconds=None) for item in assignments], now)
+
+    monkeypatch.setattr(Assignments, "replace_assignments", remove_deadlines)

@@ -13,7 +13,7 @@ from fedlap.client.upload.request import UploadRequest
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.transport.http_client import HttpClient, create_client_context
 from tests.client.job import TinyJob
-from tests.support.clients import Device, run_devices
+from tests.support.clients import Device, list_resyncs, run_devices
 from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer
 
@@ -157,5 +157,5 @@ async def test_invalid_update_forces_verification_and_is_trained_again(job: Tiny
     device.trainer = ExplodingTrainer()
     async with run_devices(device, peer):
         await job.verify_completion(device, peer)
-    assert [event.reason for event in device.list_events(events.ResyncStarted)] == ["invalid"]
+    assert [event.reason for event in list_resyncs(device.events)] == ["invalid"]
     assert_no_training_during_resync(device)

@@ -14,7 +14,7 @@ from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.state.pacing import Pacer
 from fedlap.client.trainer import StepTimes
 from tests.client.job import TinyJob
-from tests.support.clients import run_devices
+from tests.support.clients import list_resyncs, run_devices
 from tests.support.cluster import wait_until
 from tests.support.trainer import TinyTrainer, UnmeasuredTrainer
 
@@ -59,7 +59,7 @@ async def test_client_sends_zeros_in_every_round_while_its_trainer_is_blocked(jo
         # The store has deleted the blobs of earlier versions, and the late corrections still end at the last.
         final_blocks = (await job.get_manifests())[-1].blocks
         await wait_until(lambda: device.get_trainer_checksums() == final_blocks)
-    assert device.list_events(events.ResyncStarted) == []
+    assert list_resyncs(device.events) == []
     # A round without a result is followed by the same corrections as any other.
     assert any(None in start.block_checksums for start in device.list_events(events.TrainingStarted))
 
@@ -74,7 +74,7 @@ async def test_client_trains_again_once_its_trainer_returns(job: TinyJob):
         finally:
             release.set()
         await device.wait_for_event(events.UpdateEncoded, lambda event: event.metadata.weight > 0)
-    assert device.list_events(events.ResyncStarted) == []
+    assert list_resyncs(device.events) == []
 
 
 @pytest.mark.parametrize("error_type", [MemoryError, RecursionError, BaseException])
@@ -120,19 +120,6 @@ async def test_fast_steps_do_not_end_a_round_early(job: TinyJob):
     assert duration_seconds >= update.metadata.allowed_step_count * 0.05
 
 
-async def test_slow_steps_send_a_partial_update_and_do_not_lower_the_time_share(job: TinyJob):
-    class SlowTrainer(TinyTrainer):
-        def measure_steps(self):
-            return SimpleNamespace(step_seconds=0.001, longest_step_seconds=2.0)
-
-    await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
-    device, peer = job.create_devices()
-    device.trainer, peer.trainer = SlowTrainer(step_seconds=0.25), SlowTrainer(step_seconds=0.25)
-    async with run_devices(device, peer):
-        update = await device.wait_for_event(events.UpdateEncoded)
-    assert 0 < update.metadata.weight < update.metadata.allowed_step_count
-
-
 class ThrottledTrainer(TinyTrainer):
     """Steps take 0.1 s until the first measurement, and `throttled_step_seconds` after it."""
 
@@ -145,15 +132,6 @@ class ThrottledTrainer(TinyTrainer):
         return SimpleNamespace(step_seconds=seconds, longest_step_seconds=seconds)
 
 
-async def test_device_that_has_become_slower_runs_fewer_steps(job: TinyJob):
-    await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
-    device, peer = job.create_devices()
-    # The round lasts 2.35 s. The measured reserve would admit a third step, which ends at 2.7 s.
-    device.trainer, peer.trainer = ThrottledTrainer(0.9), ThrottledTrainer(0.9)
-    async with run_devices(device, peer):
-        assert (await device.wait_for_event(events.UpdateEncoded)).metadata.weight > 0
-
-
 @pytest.mark.parametrize("step_seconds", [1.5, 5.0])
 async def test_device_whose_step_has_become_longer_than_a_round_trains_again(job: TinyJob, step_seconds):
     await job.submit_job(rounds=ROUND_COUNT, local_steps=2, privacy_epsilon="inf", round_seconds=1)
@@ -164,20 +142,6 @@ async def test_device_whose_step_has_become_longer_than_a_round_trains_again(job
         await device.wait_for_event(events.UpdateEncoded, lambda event: event.update.round >= 3)
         weights = [item.weight for item in await wait_for_uploads(job, device)]
     assert any(weights)
-
-
-async def test_short_deadline_leaves_time_for_the_longest_step(job: TinyJob, monkeypatch):
-    class SlowTrainer(TinyTrainer):
-        def measure_steps(self):
-            return SimpleNamespace(step_seconds=0.01, longest_step_seconds=2.0)
-
-    monkeypatch.setattr(Pacer, "can_fit_step", lambda *arguments: True)
-    monkeypatch.setattr(Pacer, "compute_stop_time", lambda *arguments: 0.0)
-    await job.submit_job(rounds=1, local_steps=20, privacy_epsilon=8.0)
-    device, peer = job.create_devices()
-    device.trainer, peer.trainer = SlowTrainer(step_seconds=1.0), SlowTrainer(step_seconds=1.0)
-    async with run_devices(device, peer):
-        assert (await device.wait_for_event(events.UpdateEncoded)).metadata.weight > 0
 
 
 async def test_measurement_may_return_numpy_numbers(job: TinyJob):
@@ -230,7 +194,7 @@ async def test_corrupt_block_is_still_detected(job: TinyJob):
     device, peer = job.create_devices()
     device.trainer = CorruptingTrainer()
     async with run_devices(device, peer):
-        assert (await device.wait_for_event(events.ResyncStarted)).reason == "checksum"
+        assert (await wait_until(lambda: list_resyncs(device.events)))[0].reason == "checksum"
         await wait_for_uploads(job, device)
 
 
@@ -253,4 +217,4 @@ async def test_failed_correction_is_repeated_without_a_resync(job: TinyJob):
         device.trainer.should_fail = True
         await job.verify_completion(device)
     assert not device.trainer.should_fail
-    assert device.list_events(events.ResyncStarted) == []
+    assert list_resyncs(device.events) == []

@@ -15,6 +15,7 @@ from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.storage.blobs import BlobStore
 from tests.client.test_resync import assert_no_training_during_resync
 from tests.support.clients import run_devices
+from tests.support.cluster import wait_until
 
 SETTINGS = {"upload_bits": 2, "local_steps": 50}
 PARAMETER_COUNT = 100_000
@@ -53,6 +54,7 @@ async def test_second_job_and_continuations_need_no_second_model(job):
 
 
 @pytest.mark.parametrize("fault", ["stale", "values", "base"])
+@pytest.mark.usefixtures("ignore_deadlines")
 async def test_resync_downloads_the_base_only_if_that_is_damaged(job, fault):
     await job.submit_job(7, PARAMETER_COUNT, **SETTINGS)
     device, peer = job.create_devices()
@@ -77,10 +79,11 @@ async def test_resync_downloads_the_base_only_if_that_is_damaged(job, fault):
     assert_no_training_during_resync(device)
 
 
+@pytest.mark.usefixtures("ignore_deadlines")
 async def test_client_that_starts_late_reports_the_same_differences_as_a_member(job):
     await job.submit_job(16, PARAMETER_COUNT, **SETTINGS)
     device, member = job.create_devices()
-    member.should_hold = lambda update: update.round == 10
+    member.should_hold = lambda update: update.round in (10, 12)
     async with run_devices(device, member):
         await device.wait_for_event(events.UploadEnded, lambda event: event.update.round == 11)
         await device.stop_client()
@@ -90,6 +93,10 @@ async def test_client_that_starts_late_reports_the_same_differences_as_a_member(
         device.start_client()
         await device.wait_for_event(events.DownloadEnded, lambda event: event.download.version == 8)
         member.release_update(10)
+        # No round waits for a reference, and each new version cancels the download of round 14's.
+        reference_digests = set((await job.get_manifests())[8].blocks)
+        await wait_until(lambda: reference_digests <= device.store.get_blob_digests())
+        member.release_update(12)
         await job.verify_completion(device, member)
 
     blobs = BlobStore(job.cluster.get_node_directory("coordinator-1") / "data" / "blobs", is_read_only=True)

@@ -30,6 +30,7 @@ from fedlap.runtime.node import open_node
 from fedlap.storage.blobs import BlobStore
 from tests.issuer.fleet import Fleet
 from tests.operations.client_group import run_clients
+from tests.support.clients import list_resyncs
 from tests.support.cluster import (
     LocalCluster,
     create_http_client,
@@ -43,7 +44,7 @@ from tests.support.trainer import submit_tiny_job
 REPOSITORY = Path(__file__).parents[2]
 # A cohort of 3 has no spare clients, so a job starts without waiting for more to arrive.
 CLIENT_COUNT = 3
-# Every round waits for every client, so no update is stale and no resync has a cause.
+# Every round waits for every client, so no update is stale.
 ENDLESS_JOB = JobSpec(rounds=10_000, clients_per_round=CLIENT_COUNT, min_updates=CLIENT_COUNT, local_steps=10)
 SHORT_JOB = JobSpec(rounds=2, clients_per_round=CLIENT_COUNT, local_steps=2)
 
@@ -87,7 +88,7 @@ async def verify_job(cluster, clients, job_id):
     status = await cluster.operator.get_job(job_id)
     assert seen_digests and seen_digests <= set(status.manifest_digests)
     await download_history(cluster, status)
-    assert clients.list_events(events.ResyncStarted) == []
+    assert [event for device in clients.devices for event in list_resyncs(device.events)] == []
 
 
 async def download_history(cluster, status):

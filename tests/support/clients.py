@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import re
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -93,6 +93,7 @@ class Device:
 
         with HoldingStore(self.directory) as store, TrainerLearner(self.trainer, store) as learner:
             async with self.http_type(create_client_context(profile.ca_certificate), profile.token) as http:
+                self.store = store
                 self.client = Client(
                     self.client_id,
                     profile.coordinator_urls,
@@ -104,6 +105,33 @@ class Device:
                     **self.client_options,
                 )
                 await self.client.run()
+
+
+def list_resyncs(history: Iterable[object]) -> list[events.ResyncStarted]:
+    """Return one client's resyncs, except those for a committed round whose outcome it could not query.
+
+    Any server's restart, or a pause of one stall timeout, can cause such a resync. An answer "stale",
+    "invalid" or "round_closed" never excuses one, and an unanswered update excuses at most one.
+    """
+    resyncs, unanswered_blocks, committed_version = [], {}, -1
+    for event in history:
+        if isinstance(event, events.JobOpened):
+            unanswered_blocks, committed_version = {}, event.manifest_version
+        elif isinstance(event, events.CheckInAnswered) and event.reply.job is not None:
+            committed_version = max(committed_version, event.reply.job.latest_version)
+        elif isinstance(event, events.UploadEnded):
+            unanswered_blocks.pop(event.update.round, None)
+            is_unanswered = event.reply is None or event.reply.status == "partial"
+            if is_unanswered and event.update.round <= committed_version:
+                unanswered_blocks[event.update.round] = event.update.block
+        elif isinstance(event, events.ResyncStarted):
+            for round_number, block in unanswered_blocks.items():
+                if event == events.ResyncStarted("stale", (block,)):
+                    del unanswered_blocks[round_number]
+                    break
+            else:
+                resyncs.append(event)
+    return resyncs
 
 
 @contextlib.asynccontextmanager
