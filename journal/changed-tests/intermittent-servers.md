@@ -11,3 +11,4 @@ or advances `time.monotonic` at random, which equals a pause of the whole proces
 | `replication/test_staggered_commit.py`, and every test that counts downloads | A round trip of 20 ms makes a peer distant, and it then gets small blobs with the record. The gate saw no download | 1 in one run (pauses, 2 s); the cause is inferred from the code | In the same 187 | `replication/conftest.py` fixes the round trip at 1 ms, as one test already did. Tests of distant peers set their own |
 | `replication/test_leader_timeout.py` | A sleep of 1 s stood for the arrival of a heartbeat | Found by reading | In the same 187 | It waits until both followers have the timeout |
 | `coordinator/test_service.py::test_failure_case_04_resources_level_off_over_300_rounds`, `issuer/test_revocation_sequences.py` | They took 212 s and 112 s with 14 workers on 6 cores, and the general timeouts are 240 s and 300 s | 1 of 1 and 1 of 4 (pauses, 2 s), while still making progress | Not repeated | The timeout is 900 s. Neither test is about a duration |
+| `replication/test_read_errors.py::test_replica_starts_with_a_damaged_inode_of_a_referenced_blob` | The injected error applies to the blob's name, and the replica relocates the file. If the scrub, which runs every 2 s, preceded the download, it found the file intact, and nothing was downloaded | 1 of 4 (jumps, 1.5 s) | 0 of 24 (jumps, 1.5 s) | No scrub runs, as in every fast run. No assertion changed |

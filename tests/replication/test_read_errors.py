@@ -88,6 +88,8 @@ async def test_replica_starts_with_a_damaged_inode_of_a_referenced_blob(
         original_function = getattr(owner, name)
         monkeypatch.setattr(owner, name, call_or_fail)
 
+    # The injected error does not follow a rename, so a scrub could read the relocated file before a download.
+    monkeypatch.setattr("fedlap.replication.storage.scrub.INTERVAL_SECONDS", 3600.0)
     async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
         blob_path = leader.blobs.get_path(digest := leader.blobs.write_blob(b"{}"))
