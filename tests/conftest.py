@@ -3,10 +3,17 @@
 import gc
 import os
 
+import hypothesis
 import pytest
 
 from tests.support.cluster import release_new_ports
 from tests.support.hash_seed import restart_with_fixed_hash_seed
+
+# By default, a pause of 0.2 s in an example, or of 1 s in the generation of the first ones, fails a test.
+hypothesis.settings.register_profile(
+    "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("untimed")
 
 
 def pytest_configure(config):

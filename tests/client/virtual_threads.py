@@ -9,6 +9,7 @@ from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from unittest import mock
 
+from fedlap.client.compute import suspension_monitor
 from fedlap.client.compute.worker_thread import WorkerThread
 from tests.replication.simulation.virtual_loop import VirtualLoop
 
@@ -83,6 +84,8 @@ def use_virtual_clock(test):
             mock.patch.object(ThreadPoolExecutor, "submit", submit_call),
             mock.patch.object(WorkerThread, "submit", submit_call),
             mock.patch("gc.collect"),  # Each load times it, which takes no virtual time.
+            # The heartbeat reads the real clock, whose pauses must not count as virtual suspensions.
+            mock.patch.object(suspension_monitor, "_MIN_PAUSE_NANOSECONDS", 2**62),
             mock.patch.multiple(time, monotonic=loop.time, sleep=suspend_thread),
         ):
             loop.run_until_complete(run_all_calls())
