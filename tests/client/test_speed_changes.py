@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -112,6 +113,20 @@ async def test_suspension_during_one_measurement_lengthens_no_round(tmp_path, pa
     trainer.measure_steps = measure_steps
     async with load_client(tmp_path, trainer) as client:
         assert max(item.seconds for item in await client.train_rounds(30)) < 2.01
+
+
+@pytest.mark.xfail(strict=True, reason="the garbage collection is timed once")
+@use_virtual_clock
+async def test_suspension_during_the_timed_garbage_collection_lengthens_no_unload(tmp_path):
+    async def measure_unload(name, pause_seconds):
+        pauses = iter([pause_seconds])
+        with mock.patch("gc.collect", lambda: time.sleep(next(pauses, 0.0))):
+            async with load_client(tmp_path / name, MeasuredTrainer()) as client:
+                start_time = time.monotonic()
+                await client.learner.unload_model()
+                return time.monotonic() - start_time
+
+    assert await measure_unload("suspended", 30.0) == pytest.approx(await measure_unload("running", 0.0))
 
 
 @use_virtual_clock
