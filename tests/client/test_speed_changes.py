@@ -115,7 +115,6 @@ async def test_suspension_during_one_measurement_lengthens_no_round(tmp_path, pa
         assert max(item.seconds for item in await client.train_rounds(30)) < 2.01
 
 
-@pytest.mark.xfail(strict=True, reason="the garbage collection is timed once")
 @use_virtual_clock
 async def test_suspension_during_the_timed_garbage_collection_lengthens_no_unload(tmp_path):
     async def measure_unload(name, pause_seconds):

@@ -6,7 +6,6 @@ import itertools
 import logging
 import threading
 import time
-import timeit
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Self, TypeVar
@@ -192,7 +191,7 @@ class TrainerLearner:
             encoding_seconds=measure_encoding_seconds(self._job),
             is_extensible=is_private and hasattr(trainer, "set_step_timeout"),
         )
-        self._garbage_collection_seconds = timeit.timeit(gc.collect, timer=time.monotonic, number=1)
+        self._garbage_collection_seconds = measure_seconds(gc.collect)
         if is_private:
             schedule, probe_seconds, self._garbage_collection_seconds = self._first_measurements.select_times(
                 self._job, schedule, probe_seconds, self._garbage_collection_seconds
