@@ -24,11 +24,18 @@ SPOOL_LIMIT_BYTES = 150_000
 """Four updates."""
 
 
-async def start_second_job(leader):
+async def start_second_job(leader, should_await_load=True):
     """Return a leader that drives job-2, and shares the first one's view."""
+
+    async def is_loaded():
+        """Beside another job, an exchange waits only 0.2 s for the load."""
+        return all(["job-2" in (await leader.get_status(url)).jobs for url in leader.urls])
+
     leader.concurrent_job_ids.update(("job-1", "job-2"))
     second = copy.copy(leader)
     await second.start_job(job_id="job-2")
+    if should_await_load:
+        await wait_until(is_loaded)
     return second
 
 

@@ -112,7 +112,7 @@ async def test_lookups_of_more_jobs_than_are_cached_all_end(leader, monkeypatch)
 
 async def test_member_of_a_job_that_is_loading_is_not_told_that_it_is_uninvited(leader, monkeypatch):
     resumed = delay_reads(monkeypatch)
-    await start_second_job(leader)
+    await start_second_job(leader, should_await_load=False)
     await exchange_reports(leader, job_id="job-2")
     with pytest.raises(UnavailableError, match="loading job job-2"):
         await send_check_in(leader, "member", job_id="job-2", is_invited=True)

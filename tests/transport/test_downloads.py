@@ -124,7 +124,11 @@ async def test_draining_send_buffer_is_progress(tmp_path, monkeypatch):
     assert check_count == 25
 
 
-async def test_failure_case_02_operator_download_resumes_on_the_new_leader(servers, source, target):
+async def test_failure_case_02_operator_download_resumes_on_the_new_leader(
+    servers, source, target, monkeypatch
+):
+    # These nodes have no status endpoint, which the client polls during a transfer of more than 1 s.
+    monkeypatch.setattr("fedlap.operations.operator_client._LEADER_POLL_SECONDS", 3600.0)
     digest = source.write_blob(CONTENT)
     offsets = []
 
