@@ -12,6 +12,7 @@ logger = logging.getLogger("fedlap.faults")
 
 SLOW_LINK_BYTES_PER_PARAMETER_SECOND = 0.18
 """Seconds for one update, and several rounds for a block's sums or its master copy."""
+PATH_MTU_BYTES = 1420
 STEPS = (
     "seal.frozen",
     "seal.selected",
@@ -126,6 +127,16 @@ async def slow_paths(cluster, host, other_hosts):
     yield
     for link in (outgoing, incoming):
         link.set_rate(math.inf)
+
+
+@contextlib.asynccontextmanager
+async def drop_large_packets(cluster, senders, receivers):
+    """As a failed path MTU discovery does, on the connections of either side."""
+    network = cluster.network
+    network.path_mtus = {(sender, receiver): PATH_MTU_BYTES for sender in senders for receiver in receivers}
+    yield
+    network.path_mtus = {}
+    assert network.oversized_segment_count, f"no segment exceeded {PATH_MTU_BYTES} bytes"
 
 
 def slow_to_aggregators(cluster, host):

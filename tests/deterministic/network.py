@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import errno
 import hashlib
+import math
 import struct
 from collections import deque
 
@@ -30,6 +31,9 @@ class Network:
         """(client host, server host): its connections, open or new, carry nothing, as behind a firewall."""
         self.paths = {}
         """By (sender, receiver): a Link that only these two hosts share."""
+        self.path_mtus = {}
+        """By (sender, receiver): the size in bytes above which a segment is never delivered."""
+        self.oversized_segment_count = 0
         self.trace = hashlib.sha256()
         """Covers the time, the hosts and the bytes of every delivered segment."""
         self.site_round_trip_seconds = 0.0
@@ -184,6 +188,11 @@ class Endpoint(asyncio.Transport):
         if self._link in self._network.cuts or (is_window_full and not self.peer._is_closing):
             return self._call_later(RETRANSMISSION_SECONDS, self._deliver_segment, size_bytes)
         segment = bytes(self._unsent[:size_bytes])
+        if len(segment) > self._network.path_mtus.get(
+            (self._process.host, self.peer._process.host), math.inf
+        ):
+            self._network.oversized_segment_count += 1
+            return self._call_later(RETRANSMISSION_SECONDS, self._deliver_segment, size_bytes)
         del self._unsent[:size_bytes]
         self._network.record_segment(self._process.host, self.peer._process.host, segment)
         self._acknowledged_bytes += len(segment)

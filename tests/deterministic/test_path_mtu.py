@@ -1,0 +1,92 @@
+"""Links that deliver heartbeats and other small messages, but drop every packet above the path MTU."""
+
+import asyncio
+
+import pytest
+
+from tests.deterministic import faults
+from tests.deterministic.cluster import Settings, run_simulation
+
+SETTINGS = Settings(is_masked=True, rounds=6, client_count=8, clients_per_round=8)
+
+
+def get_epoch(cluster, role):
+    return max(cluster.replicas[host].get_status().promised_epoch for host in cluster.list_hosts(role))
+
+
+async def list_problem_codes(cluster):
+    return [problem.code for problem in (await cluster.diagnose()).problems]
+
+
+@pytest.mark.parametrize("role", ["coordinator", "key-holder"])
+@pytest.mark.xfail(strict=True, reason="only small messages measure a link")
+def test_leader_whose_large_packets_reach_no_follower_resigns(role):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        leader = cluster.find_leader(role)
+        async with faults.drop_large_packets(cluster, [leader], cluster.list_hosts(role)):
+            await cluster.wait_for_version(4, 60)
+            assert cluster.find_leader(role) is not leader
+            assert "large packets" in cluster.replicas[leader].get_status().resignation.message
+            await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+@pytest.mark.parametrize("role", ["coordinator", "key-holder"])
+def test_leader_stays_if_all_links_between_replicas_drop_large_packets(role):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        hosts, epoch = cluster.list_hosts(role), get_epoch(cluster, role)
+        async with faults.drop_large_packets(cluster, hosts, hosts):
+            await asyncio.sleep(60)
+            assert get_epoch(cluster, role) == epoch
+        await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+@pytest.mark.xfail(strict=True, reason="only small messages measure a link")
+def test_aggregator_whose_large_packets_reach_no_key_holder_is_evicted():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        aggregator = cluster.list_hosts("aggregator")[0]
+        async with faults.drop_large_packets(cluster, [aggregator], cluster.list_hosts("key-holder")):
+            await cluster.wait_for_version(5, 60)
+            assert "aggregator_evicted" in await list_problem_codes(cluster)
+            await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+@pytest.mark.xfail(strict=True, reason="only small messages measure a link")
+def test_key_holder_leader_that_receives_no_large_packets_hands_over():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        senders = cluster.list_hosts("aggregator") + cluster.list_hosts("coordinator")
+        async with faults.drop_large_packets(cluster, senders, [cluster.find_leader("key-holder")]):
+            await cluster.wait_for_version(4, 60)
+            assert "handover_requested" in await list_problem_codes(cluster)
+            await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+def test_no_node_is_replaced_if_all_links_to_key_holders_drop_large_packets():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        roles = "coordinator", "key-holder"
+        epochs = [get_epoch(cluster, role) for role in roles]
+        senders = cluster.list_hosts("aggregator") + cluster.list_hosts("coordinator")
+        async with faults.drop_large_packets(cluster, senders, cluster.list_hosts("key-holder")):
+            await asyncio.sleep(60)
+            assert [get_epoch(cluster, role) for role in roles] == epochs
+            assert "aggregator_evicted" not in await list_problem_codes(cluster)
+        await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
