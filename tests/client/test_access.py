@@ -202,7 +202,6 @@ async def test_error_of_the_hook_does_not_end_a_client_whose_credential_has_expi
     assert device.client_id in await job.get_contributions(3)
 
 
-@pytest.mark.xfail(strict=True, reason="the result of a hook on a thread is not awaited")
 @pytest.mark.parametrize("hook_type", ["lambda", "object"])
 async def test_hook_that_returns_an_awaitable_renews_the_token(job, hook_type) -> None:
     old_profile, new_profile = (job.create_devices(1)[0].profile for _ in range(2))

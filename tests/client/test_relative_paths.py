@@ -12,8 +12,6 @@ from fedlap.training.memorisation import MemorisationGuard
 from fedlap.transport.config import write_access_profile
 from tests.training.test_dataset import write_replies
 
-pytestmark = pytest.mark.xfail(strict=True, reason="relative paths are resolved at each use")
-
 
 @pytest.fixture
 def other_directory(tmp_path, monkeypatch):

@@ -6,7 +6,6 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any
 
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
 from fedlap.protocol.privacy import Enrolment
@@ -18,9 +17,10 @@ logger = logging.getLogger(__name__)
 
 __all__ = ["AccessProfile", "TokenHook", "TokenSource", "create_profile_reader", "load_access_profile"]
 
-TokenHook = Callable[[], str | AccessProfile | Awaitable[AccessProfile]]
+TokenHook = Callable[[], str | AccessProfile | Awaitable[str | AccessProfile]]
 """Returns a new token, or a profile with a new token and enrolment. Unless async, it runs on a thread.
 
+An awaitable result is awaited on the event loop.
 It is called after a 401, and while the key holders refuse the credential or a job has an unknown identity key
 of theirs. Only a profile replaces those.
 
@@ -33,9 +33,9 @@ _RETRY_RANGE_SECONDS = (1.0, 600.0)
 
 class _ProfileReader:
     def __init__(self, path: Path, profile: AccessProfile, enrolment_path: Path | None) -> None:
-        self._path = path
+        self._path = Path(path).absolute()
         self._token = profile.token
-        self._enrolment_path = enrolment_path
+        self._enrolment_path = Path(enrolment_path).absolute() if enrolment_path else None
         self._last_warning = ""
 
     def __call__(self) -> AccessProfile:
@@ -68,6 +68,11 @@ def create_profile_reader(
     A client with this hook also reads its enrolment again after every check-in.
     """
     return _ProfileReader(path, profile, enrolment_path)
+
+
+async def _run_hook(hook: TokenHook) -> str | AccessProfile:
+    result = hook() if inspect.iscoroutinefunction(hook) else await asyncio.to_thread(hook)
+    return await result if isinstance(result, Awaitable) else result
 
 
 class TokenSource:
@@ -152,8 +157,7 @@ class TokenSource:
             logger.info("asking for a new token: %s", reason)
             self._called_at = time.monotonic()
             self._accepting_urls.clear()
-            call: Any = hook() if inspect.iscoroutinefunction(hook) else asyncio.to_thread(hook)
-            self._refresh = asyncio.ensure_future(call)
+            self._refresh = asyncio.create_task(_run_hook(hook))
         await asyncio.wait([self._refresh])
         refresh, self._refresh = self._refresh, None
         self._final_reason = self._adopt_result(refresh)

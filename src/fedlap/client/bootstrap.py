@@ -148,7 +148,7 @@ class ProfileRenewer:
     """It keeps the latest profile in the client's directory, so that a start needs no issuer."""
 
     def __init__(self, bootstrap: Bootstrap, directory: Path) -> None:
-        self._bootstrap, self._path = bootstrap, directory / PROFILE_FILE_NAME
+        self._bootstrap, self._path = bootstrap, directory.absolute() / PROFILE_FILE_NAME
         self._issued: _IssuedProfile | None = None
         """It may have another source, and then only shows the issuer that the device is not new."""
 

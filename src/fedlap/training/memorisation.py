@@ -50,7 +50,8 @@ class MemorisationGuard:
 
     def __init__(self, path: Path | None = None) -> None:
         """The file `path` keeps the draw counts across restarts. Its loss only permits a few more draws."""
-        self._path, self._draws, self._full_draw_count = path, _DrawCounts(), _MIN_FULL_DRAW_COUNT
+        self._path = Path(path).absolute() if path else None
+        self._draws, self._full_draw_count = _DrawCounts(), _MIN_FULL_DRAW_COUNT
         try:
             self._draws = read_checked_file(path, _DrawCounts)[0] if path else self._draws
         except NotFoundError:

@@ -79,6 +79,7 @@ class DiskStore:
     """Implements ModelStore. As a context manager it locks the directory."""
 
     def __init__(self, directory: Path) -> None:
+        directory = directory.absolute()  # The application may call os.chdir later.
         self._files = files = ModelFiles(directory)
         self.blobs, self.add_blob, self.open_revision = files.blobs, files.add_blob, files.open_revision
         self._directory = directory
