@@ -144,7 +144,6 @@ def test_replies_that_exceed_the_cache_are_not_tokenised_for_every_draw(tmp_path
     assert sum(len(text) > 10_000 for text in texts) < len(drawn) / 25
 
 
-@pytest.mark.xfail(strict=True, reason="the first window depends on the chat alone")
 def test_each_load_starts_a_long_reply_at_a_window_that_the_seed_selects(tmp_path):
     path = write_replies(tmp_path / "chats", ["".join(f"{index:03}" for index in range(100)), "short"])
     expected_windows = set(draw_replies(create_dataset(path), 100))

@@ -85,7 +85,8 @@ def test_no_reply_is_both_trained_and_held_out(tmp_path, edit, opening_count, gr
     records = [{"messages": chat} for chat in chats] + list(map(EDITS[edit], chats))
     path, generator, trained, held_out = tmp_path / "chats", random.Random(0), set(), set()
     dataset = create_dataset(write_records(path, []), max_length=256)
-    for selection in (records[:100], records[100:], *(generator.sample(records, n) for n in (1, 3, 9, 60))):
+    samples = [generator.sample(records, count) for count in (1, 3, 9, 60)]
+    for selection in (records[:75], records[:100], records[100:], *samples):
         write_records(path, selection)
         replies = split_replies(create_dataset(path, max_length=256) if is_wiped else dataset)
         trained, held_out = trained | replies[0], held_out | replies[1]

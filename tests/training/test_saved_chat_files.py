@@ -1,5 +1,6 @@
 """An application saves the chat file again, by a rename or in place."""
 
+import json
 import math
 import os
 from collections import Counter
@@ -7,17 +8,22 @@ from unittest.mock import Mock
 
 import pytest
 
-from fedlap.training.chats import files
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.chats import files, save_monitor
 from fedlap.training.chats.files import ChatFile
+from fedlap.training.trainer import ChatTrainer
+from tests.support.checkpoints import create_checkpoint
+from tests.support.imported_job import ImportedJob
 from tests.training.test_dataset import create_dataset, decode_reply, draw_replies, write_replies
 from tests.training.test_gain_definition import write_common_opening_chats
+from tests.training.test_held_out import load_trainer, train_round, write_records
 
 REPLIES = [f"reply {index}" for index in range(40)]
 
 
 @pytest.fixture(autouse=True)
 def disable_save_timeout(monkeypatch):
-    monkeypatch.setattr(files, "_SAVE_TIMEOUT_SECONDS", 0.0, raising=False)
+    monkeypatch.setattr(save_monitor, "_SAVE_TIMEOUT_SECONDS", 0.0)
 
 
 def truncate_file(path, line_count):
@@ -27,11 +33,11 @@ def truncate_file(path, line_count):
     return content
 
 
-def mock_poll(monkeypatch, dataset, side_effect):
+def mock_poll(monkeypatch, chat_file, side_effect):
     """Replace the sleep between two polls by `side_effect`. Neither timeout expires."""
     for name in ("_SAVE_TIMEOUT_SECONDS", "_SAVE_IDLE_SECONDS"):
-        monkeypatch.setattr(files, name, math.inf, raising=False)
-    dataset._chat_file.cancel_event = event = Mock(wait=Mock(side_effect=side_effect))
+        monkeypatch.setattr(save_monitor, name, math.inf)
+    chat_file.save_monitor.cancel_event = event = Mock(wait=Mock(side_effect=side_effect))
     return event.wait
 
 
@@ -40,10 +46,9 @@ def complete_save_at_first_poll(monkeypatch, dataset, path, content):
         path.write_bytes(content)
         return False
 
-    return mock_poll(monkeypatch, dataset, complete_save)
+    return mock_poll(monkeypatch, dataset._chat_file, complete_save)
 
 
-@pytest.mark.xfail(strict=True, reason="only the first copy keeps its draw_count")
 def test_each_duplicate_record_keeps_its_draw_count(tmp_path):
     replies = [*REPLIES, *["a"] * 12]
     dataset = create_dataset(path := write_replies(tmp_path / "chats", replies))
@@ -57,7 +62,6 @@ def test_each_duplicate_record_keeps_its_draw_count(tmp_path):
     assert expected_counts["a"] == 12 and Counter(drawn) == expected_counts
 
 
-@pytest.mark.xfail(strict=True, reason="a partial file resets draw_count")
 @pytest.mark.parametrize("line_count", [0, 5])
 def test_partial_file_resets_no_draw_count(tmp_path, line_count):
     dataset = create_dataset(path := write_replies(tmp_path / "chats", [*REPLIES, *["a"] * 3]))
@@ -72,7 +76,6 @@ def test_partial_file_resets_no_draw_count(tmp_path, line_count):
     assert sorted(drawn) == expected_replies
 
 
-@pytest.mark.xfail(strict=True, reason="the selection depends on the partial file alone")
 @pytest.mark.parametrize("line_count", [1, 2, 3])
 def test_partial_file_holds_out_no_trained_reply(tmp_path, line_count):
     chat_file = ChatFile(path := write_common_opening_chats(tmp_path / "chats"))
@@ -86,7 +89,6 @@ def test_partial_file_holds_out_no_trained_reply(tmp_path, line_count):
     assert chat_file.index["is_held_out"].tolist() == [0] * 9
 
 
-@pytest.mark.xfail(strict=True, reason="the scan of a partial file is final")
 def test_chats_are_found_again_after_a_scan_of_a_partial_file(tmp_path):
     chat_file = ChatFile(path := write_replies(tmp_path / "chats", REPLIES))
 
@@ -97,7 +99,6 @@ def test_chats_are_found_again_after_a_scan_of_a_partial_file(tmp_path):
     assert b"".join(map(chat_file.read_line, chat_file.index)) == content
 
 
-@pytest.mark.xfail(strict=True, reason="a partial file ends the round")
 @pytest.mark.parametrize("is_round_started", [False, True])
 @pytest.mark.parametrize("line_count", [0, 5])
 def test_round_waits_for_a_save_in_place(tmp_path, monkeypatch, is_round_started, line_count):
@@ -114,7 +115,6 @@ def test_round_waits_for_a_save_in_place(tmp_path, monkeypatch, is_round_started
     assert poll.call_count == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a partial file is indexed")
 def test_truncation_during_the_indexing_repeats_it(tmp_path, monkeypatch):
     dataset = create_dataset(path := write_replies(tmp_path / "chats", REPLIES))
     expected_replies, open_lines = sorted(draw_replies(dataset, 99)), files.open_lines
@@ -131,31 +131,53 @@ def test_truncation_during_the_indexing_repeats_it(tmp_path, monkeypatch):
     assert sorted(draw_replies(dataset, 99)) == expected_replies
 
 
-@pytest.mark.xfail(strict=True, reason="there is no wait")
 def test_cancellation_ends_the_wait_for_a_save(tmp_path, monkeypatch):
     dataset = create_dataset(path := write_replies(tmp_path / "chats", REPLIES))
-    poll = mock_poll(monkeypatch, dataset, [False, True])
+    poll = mock_poll(monkeypatch, dataset._chat_file, [False, True])
 
     truncate_file(path, 0)
 
     assert draw_replies(dataset, 99) == [] and poll.call_count == 2
 
 
-@pytest.mark.parametrize("change", ["small_deletion", "old_deletion", "count_of_private_job"])
-def test_no_wait_without_a_running_save_or_outside_a_round(tmp_path, monkeypatch, change):
+@pytest.mark.parametrize("is_old", [False, True])
+def test_small_or_old_deletion_causes_no_wait(tmp_path, monkeypatch, is_old):
     dataset = create_dataset(path := write_replies(tmp_path / "chats", REPLIES))
-    mock_poll(monkeypatch, dataset, AssertionError("unexpected wait"))
-    write_replies(path, replies := REPLIES[1:] if change == "small_deletion" else REPLIES[:5])
-    if change == "old_deletion":
-        monkeypatch.setattr(files, "_SAVE_IDLE_SECONDS", 1.0, raising=False)
+    mock_poll(monkeypatch, dataset._chat_file, AssertionError("unexpected wait"))
+    write_replies(path, replies := REPLIES[:5] if is_old else REPLIES[1:])
+    if is_old:
+        monkeypatch.setattr(save_monitor, "_SAVE_IDLE_SECONDS", 1.0)
         os.utime(path, (0, 0))
 
-    if change == "count_of_private_job":
-        dataset._chat_file.refresh_index()
-    else:
-        dataset.start_round(0)
+    dataset.start_round(0)
 
     assert dataset._chat_file.count_replied_chats() == len(replies)
+
+
+def test_private_job_waits_for_a_save_only_until_the_cancel_event_of_a_round(tmp_path, monkeypatch):
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, PrivacyPolicy(min_sum_size=2))
+    trainer = ChatTrainer(path := write_replies(tmp_path / "chats", REPLIES))
+    mock_poll(monkeypatch, trainer._chat_file, AssertionError("unexpected wait"))
+    truncate_file(path, 5)
+
+    assert job.load_trainer(trainer) == trainer.count_examples() == 5
+    trainer.set_cancel_event(event := Mock(wait=Mock(return_value=True)))
+    trainer.start_round(0, 0)
+    assert event.wait.call_count == 1
+    trainer.unload_model()
+
+
+def test_partial_file_resets_no_count_of_the_memorisation_guard(tmp_path):
+    path = write_replies(tmp_path / "chats.jsonl", REPLIES[:6])
+    trainer = load_trainer(ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path), tmp_path)
+    train_round(trainer)
+
+    content = truncate_file(path, 0)
+    train_round(trainer)
+    path.write_bytes(content)
+    train_round(trainer)
+
+    assert set(json.loads((tmp_path / "training.json").read_text())["counts"].values()) == {2}
 
 
 def test_appends_do_not_cause_one_scan_per_deleted_chat(tmp_path, monkeypatch):
@@ -167,3 +189,14 @@ def test_appends_do_not_cause_one_scan_per_deleted_chat(tmp_path, monkeypatch):
         assert chat_file.read_line(row) is None
 
     assert scan_offsets.call_count <= 5
+
+
+def test_selection_of_a_period_does_not_depend_on_earlier_selections(tmp_path):
+    records = list(map(json.loads, write_common_opening_chats(tmp_path / "chats").read_text().splitlines()))
+    period_records = [record for record in records if record["created_at"].startswith("2026-03")]
+    chat_files = [ChatFile(tmp_path / "chats"), ChatFile(write_records(tmp_path / "period", period_records))]
+
+    for chat_file in chat_files:
+        chat_file.select_periods(("2026-03",))
+
+    assert chat_files[0].index["is_held_out"].tolist() == chat_files[1].index["is_held_out"].tolist() != []

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.protocol.work import EXAMPLE_TOKENS
 from fedlap.training.chats.files import ChatFile
@@ -21,7 +22,10 @@ _MAX_CACHED_EXAMPLES = 4096
 _SEGMENT_DTYPE = np.dtype(
     [("key", np.int64), *((name, np.int32) for name in ("chat", "segment", "example_count", "draw_count"))]
 )
-"""`chat` is a row of the file's index. `example_count` is 1 until the segment has been tokenised."""
+"""`chat` is a row of the file's index. `example_count` is 1 until the segment has been tokenised.
+
+`key` is unique: it combines the record's key, its occurrence number among identical records, and `segment`.
+"""
 _MAX_HELD_OUT_LENGTH = 256
 
 
@@ -31,6 +35,13 @@ def encode_held_out_windows(encoder: ClientEncoder | ChatEncoder, chat: Chat, se
     return [part for window in windows for part in window.split_to_length(_MAX_HELD_OUT_LENGTH)]
 
 
+def _compute_occurrence_numbers(keys: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return for each element of `keys` the number of equal elements before it."""
+    order, numbers = keys.argsort(kind="stable"), np.empty(keys.size, np.int64)
+    numbers[order] = np.arange(keys.size) - keys[order].searchsorted(keys[order])
+    return numbers
+
+
 class ClientDataset:
     """Draws the least used examples first, and no example twice in a round."""
 
@@ -38,6 +49,11 @@ class ClientDataset:
         self._chat_file, self._encoder = chat_file, encoder
         self._index = chat_file.index[:0]
         self._segments = np.empty(0, _SEGMENT_DTYPE)
+        self._absent_segments = np.empty(0, _SEGMENT_DTYPE)
+        """Those that the file lacks now, most recent first. A partial file must not reset their counts."""
+        self._max_segment_count = 0
+        self._window_offset: int | None = None
+        """From the first round's seed, because every load resets `draw_count`."""
         self._examples: Iterator[Example] = iter(())
         self._usable_key: int | None = None
         self._cache: dict[tuple[int, int, int], Example] = {}
@@ -45,7 +61,7 @@ class ClientDataset:
 
     def refresh_chats(self) -> None:
         """Apply the additions and deletions in the chat file. Not during a round."""
-        self._chat_file.refresh_index()
+        self._chat_file.refresh_index_after_save()
         if self._index is self._chat_file.index:
             return
         index = self._index = self._chat_file.index
@@ -54,11 +70,15 @@ class ClientDataset:
         segments = np.zeros(counts.sum(), _SEGMENT_DTYPE)
         segments["chat"] = np.repeat(np.arange(index.size), counts)
         segments["segment"] = np.arange(segments.size) - np.repeat(counts.cumsum() - counts, counts)
-        segments["key"] = index["key"][segments["chat"]] ^ segments["segment"]
+        chat_keys = index["key"] ^ (_compute_occurrence_numbers(index["key"]) << 32)
+        segments["key"] = chat_keys[segments["chat"]] ^ segments["segment"]
         segments["example_count"] = 1
-        _, new_rows, old_rows = np.intersect1d(segments["key"], self._segments["key"], return_indices=True)
+        old_segments = np.concatenate([self._segments, self._absent_segments])
+        _, new_rows, old_rows = np.intersect1d(segments["key"], old_segments["key"], return_indices=True)
         for name in ("example_count", "draw_count"):
-            segments[name][new_rows] = self._segments[name][old_rows]
+            segments[name][new_rows] = old_segments[name][old_rows]
+        self._max_segment_count = max(self._max_segment_count, segments.size)
+        self._absent_segments = np.delete(old_segments, old_rows)[: self._max_segment_count]
         self._segments, self._examples = segments, iter(())
         is_present = np.isin([key for key, *_ in self._cache], segments["key"])
         self._cache = dict(itertools.compress(self._cache.items(), is_present))
@@ -81,6 +101,8 @@ class ClientDataset:
     def start_round(self, seed: int) -> None:
         self.refresh_chats()
         self._encoder.skipped_replies.log_causes()
+        if self._window_offset is None:
+            self._window_offset = int(np.random.default_rng([seed, 1]).integers(2**31))
         self._examples = self._iterate_examples(np.random.default_rng(seed))
 
     def draw_batch(self, batch_size: int) -> list[Example]:
@@ -137,7 +159,7 @@ class ClientDataset:
         """Return a segment's next example, and record its number of them. A deleted chat has none."""
         segment = self._segments[row]
         chat_row, key = self._index[segment["chat"]], int(segment["key"])
-        position = key + int(segment["draw_count"]) + 1
+        position = key + int(segment["draw_count"]) + (self._window_offset or 0)
         count = max(int(segment["example_count"]), 1)
         if example := self._cache.get((key, count, position % count)):
             return example if self._chat_file.read_line(chat_row) else None

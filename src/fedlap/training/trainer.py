@@ -153,7 +153,11 @@ class ChatTrainer:
             self._encoder.deadline = self._step_deadline
 
     def set_cancel_event(self, event: threading.Event) -> None:
-        """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError."""
+        """Once `event` is set, a call that waits for the job's chat template raises CallCancelledError.
+
+        It also ends a wait for a save of the chat file.
+        """
+        self._chat_file.save_monitor.cancel_event = event
         if self._encoder is not None:
             self._encoder.cancel_event = event
 

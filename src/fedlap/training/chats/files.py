@@ -1,5 +1,6 @@
 """Chat files: sequential reading, and an index for random access. Errors never quote a record's text."""
 
+import contextlib
 import hashlib
 import io
 import json
@@ -7,7 +8,7 @@ import logging
 import stat
 import time
 from array import array
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -23,6 +24,7 @@ from fedlap.training.chats.formats import Chat, parse_chat
 from fedlap.training.chats.held_out import compute_held_out_key, select_held_out_keys
 from fedlap.training.chats.lines import enumerate_lines, is_truncated_record, open_lines, strip_line
 from fedlap.training.chats.record_fields import quote_name
+from fedlap.training.chats.save_monitor import SaveMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +35,8 @@ _INDEX_DTYPE = np.dtype(
 """`is_held_out` is the result of select_held_out_keys, which is 0 for a trained chat."""
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _STALE_SIGNATURE = (0,)
+_MAX_READ_ATTEMPTS = 3
+"""Limits the consecutive passes over a file that keeps changing."""
 
 
 def _describe_error(error: Exception) -> str:
@@ -144,14 +148,20 @@ class ChatFile:
 
     def __init__(self, path: Path, client_id: str | None = None) -> None:
         """Raise InvalidInputError if the file has content, but no valid chat of `client_id`."""
-        self._path, self._client_id = path, client_id
+        self._path, self._client_id = path.absolute(), client_id
+        self.save_monitor = SaveMonitor(self._path)
         self._converted_content: bytes | None = None
         self._scanned_offsets: NDArray[np.int64] | None = None
         """The result of _scan_offsets, if the file was rewritten after the last _build_index."""
+        self._scan_signature: tuple[int, ...] = _STALE_SIGNATURE
+        self._failed_scan_count = 0
+        """The consecutive scans that did not find the requested record."""
         self._signature: tuple[int, ...] = _STALE_SIGNATURE
         self._signature = self._read_signature()
         self._periods: Periods = ()
         self._first_skipped_day: int | None = None
+        self._frequent_openings = defaultdict[tuple[Periods, int | None], set[int]](set)
+        """By `_periods` and `_first_skipped_day`: a job must not depend on chats that it does not pay for."""
         self.index = self._all_rows = np.empty(0, _INDEX_DTYPE)
         """One row per selected chat, in file order. `key` identifies the content. A change replaces it."""
         if (problem := self._build_index()) and not self.index.size:
@@ -178,7 +188,8 @@ class ChatFile:
                     format_count(skipped_count, "chat", "chats"),
                     "" if index.size else ", so the client sends zeros",
                 )
-        index["is_held_out"] = select_held_out_keys(index["held_out_key"])
+        frequent_openings = self._frequent_openings[periods, self._first_skipped_day]
+        index["is_held_out"] = select_held_out_keys(index["held_out_key"], frequent_openings)
         self.index = index
 
     def skip_future_chats(self, is_skipping: bool) -> None:
@@ -205,6 +216,14 @@ class ChatFile:
                 self.index = self._all_rows = self.index[:0].copy()
             self._signature, self._converted_content = _STALE_SIGNATURE, None
 
+    def refresh_index_after_save(self) -> None:
+        """Like refresh_index, but wait for a save in place. Never where the operator sees the duration."""
+        for _ in range(_MAX_READ_ATTEMPTS):
+            self.save_monitor.wait_for_save()
+            self.refresh_index()
+            if not self.save_monitor.detect_save():
+                return
+
     def read_chat(self, row: np.void) -> Chat | None:
         line = self.read_line(row)
         return None if line is None else _parse_line(self._path, line, int(row["line_number"]))
@@ -213,20 +232,34 @@ class ChatFile:
         """Return the record of a row of `index`, or None if the file no longer has it.
 
         A record that is not at its offset causes a scan for all new offsets, which leaves `index` unchanged.
+        So does one that the last scan lacks, if the file has changed since. A scan waits for a save in place.
         """
-        content = self._converted_content
-        try:
-            with self._path.open("rb") if content is None else io.BytesIO(content) as file:
-                line = self._read_at_offset(file, row)
-                if line is not None and _compute_key(line) != row["key"]:
-                    self._signature = _STALE_SIGNATURE  # A rewrite can preserve the size and the timestamps.
-                    self._scanned_offsets = _scan_offsets(file)
-                    line = self._read_at_offset(file, row)
-        except OSError:
-            return None
-        return line if line is not None and _compute_key(line) == row["key"] else None
+        with contextlib.suppress(OSError):
+            for scan_count in range(_MAX_READ_ATTEMPTS + 1):
+                if (line := self._read_at_offset(row)) is not None and _compute_key(line) == row["key"]:
+                    self._failed_scan_count = 0 if scan_count else self._failed_scan_count
+                    return line
+                if scan_count == _MAX_READ_ATTEMPTS or (line is None and not self._should_repeat_scan()):
+                    break
+                self._scan_file()
+        return None
 
-    def _read_at_offset(self, file: BinaryIO, row: np.void) -> bytes | None:
+    def _should_repeat_scan(self) -> bool:
+        return self._failed_scan_count < _MAX_READ_ATTEMPTS and self._read_signature() != self._scan_signature
+
+    def _scan_file(self) -> None:
+        self._signature = _STALE_SIGNATURE  # A rewrite can preserve the size and the timestamps.
+        self.save_monitor.wait_for_save()
+        self._scan_signature = self._read_signature()
+        with self._open_content() as file:
+            self._scanned_offsets = _scan_offsets(file)
+        self._failed_scan_count += 1
+
+    def _open_content(self) -> BinaryIO:
+        content = self._converted_content
+        return self._path.open("rb") if content is None else io.BytesIO(content)
+
+    def _read_at_offset(self, row: np.void) -> bytes | None:
         """Return the line at the last known offset of `row`, or None if the last scan lacks its key."""
         offset = row["offset"]
         if self._scanned_offsets is not None:
@@ -234,8 +267,9 @@ class ChatFile:
             if (position := keys.searchsorted(row["key"])) == keys.size or keys[position] != row["key"]:
                 return None
             offset = offsets[position]
-        file.seek(offset)
-        return file.readline()
+        with self._open_content() as file:
+            file.seek(offset)
+            return file.readline()
 
     def _read_signature(self) -> tuple[int, ...]:
         """Return a value that changes with the file. A pipe is read once, so its signature is constant."""
@@ -249,6 +283,7 @@ class ChatFile:
         known_keys, known_fields = self._all_rows["key"][order], self._all_rows[_CONTENT_FIELDS][order]
         values, offset, skipped = array("q"), 0, SkippedReplies()
         error_count, first_error, problem = 0, None, None
+        self.save_monitor.detect_save()  # It records the size.
         with open_lines(self._path) as file:
             for line_number, line in enumerate_lines(file):
                 key, line_offset, offset = _compute_key(line), offset, offset + len(line)
@@ -272,6 +307,7 @@ class ChatFile:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
         self._all_rows, self._scanned_offsets = np.frombuffer(values, _INDEX_DTYPE), None
+        self._failed_scan_count = 0
         self.select_periods(self._periods)
         skipped.log_causes()
         if np.count_nonzero(self.index["reply_count"]) == np.count_nonzero(self.index["is_held_out"]) > 0:

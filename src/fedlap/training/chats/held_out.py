@@ -53,12 +53,15 @@ def compute_held_out_key(chat: Chat) -> int:
     return (opening[0] % _KEY_BASE + 1) * _KEY_BASE + second_hash % _KEY_BASE
 
 
-def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.int64]:
+def select_held_out_keys(keys: NDArray[np.int64], frequent_openings: set[int]) -> NDArray[np.int64]:
     """Return for each of one client's chats the number of the first held-out exchange, or 0 if it is trained.
 
     If an application opens most chats alike, their second exchange decides, or nothing would be trained.
     A frequent opening without that majority may have had it before. So the chats that would then have been
     trained get a negative number, and are neither trained nor evaluated.
+
+    `frequent_openings` has those of earlier versions of the file, and this call adds to it. They stay
+    frequent, so that neither a deletion nor a partial file holds out their trained chats.
     """
     openings, is_held_out = keys // _KEY_BASE, keys != 0
     values, key_counts = np.unique(np.unique(keys) // _KEY_BASE, return_counts=True)
@@ -66,7 +69,8 @@ def select_held_out_keys(keys: NDArray[np.int64]) -> NDArray[np.int64]:
     # The key of a chat without a second exchange disappears when the chat grows, so it must not permit
     # training. It still counts for `is_frequent`, because 0.5.0 trained such an opening.
     continuation_counts = key_counts - np.isin(openings * _KEY_BASE, keys)
-    is_frequent = key_counts >= _MIN_COMMON_COUNT
+    frequent_openings.update(openings[key_counts >= _MIN_COMMON_COUNT].tolist())
+    is_frequent = np.isin(openings, list(frequent_openings))
     is_common = openings == np.median(openings if keys.size else 0)
     is_common &= (2 * is_common.sum() > keys.size) & (continuation_counts >= _MIN_COMMON_COUNT)
     is_second_held_out = is_held_out & (keys % _KEY_BASE % HELD_OUT_INTERVAL == 0)
@@ -100,7 +104,7 @@ def select_held_out_chats(chats: Iterable[Chat]) -> list[Chat]:
         client_chats.setdefault(chat.client_id, []).append(chat)
     selected = []
     for group in client_chats.values():
-        numbers = select_held_out_keys(np.array(list(map(compute_held_out_key, group))))
+        numbers = select_held_out_keys(np.array(list(map(compute_held_out_key, group))), set())
         for chat, number in zip(group, numbers.tolist(), strict=True):
             if number > 0 and (reply_indexes := list_held_out_replies(chat, number)):
                 selected.append(replace(chat, reply_indexes=reply_indexes))
