@@ -15,7 +15,7 @@ The first fix excluded only from five continuations, while four suffice for trai
 
 ## What stays open
 
-Trained chats become held out once deletions leave their opening at most three continuations (`test_deletions_hold_out_no_trained_reply` is expected to fail). So can a chat whose first exchange is rewritten. If all chats share a *trained* opening, none is held out (K8).
+Trained chats become held out once deletions leave their opening at most three continuations and the client [restarts](r6-new-save-in-place-ends-round.md) (`test_deletions_hold_out_no_trained_reply` is expected to fail). So can a chat whose first exchange is rewritten. If all chats share a *trained* opening, none is held out (K8).
 
 | Design | Why it fails |
 |---|---|
