@@ -7,12 +7,14 @@ from collections import Counter
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from fedlap.coordinator.allocator import ClientAllocator, JobDemand
+from fedlap.coordinator.lease import JobActivity
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
-from fedlap.coordinator.stall_detector import JobActivity
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal, PaceReport
+from tests.coordinator.allocation_model import ModelFleet
 
 GERMAN = {"locale": "de-DE"}
 
@@ -21,7 +23,7 @@ class GreedyJob:
     def __init__(self, demand, can_commit):
         self.can_commit = can_commit
         self.demand, self.clients, self.member_ids = demand, {}, set()
-        self.withdrawn_ids, self.reports = [], []
+        self.withdrawn_ids, self.reports, self.standby_ids = [], [], set()
         self.stalled_ids = set()
         """As in the scheduler, they do not count towards the cohort."""
 
@@ -37,11 +39,14 @@ class GreedyJob:
         self.reports += reports
         for report in reports:
             client_count = len(self.clients.keys() - self.stalled_ids)
-            if report.check_in.is_available and client_count < self.demand.cohort_size:
-                self.clients[report.client_id] = InvitedClient(
-                    report.client_id, report.check_in, 0, math.inf, 0, 0
-                )
+            is_needed = client_count < self.demand.cohort_size or report.client_id in self.standby_ids
+            if report.check_in.is_available and is_needed:
+                check_in = structs.replace(report.check_in, pending_bytes=0)
+                self.clients[report.client_id] = InvitedClient(report.client_id, check_in, 0, math.inf, 0, 0)
         return [report.client_id for report in reports if report.client_id in self.clients]
+
+    def set_standby_ids(self, client_ids):
+        self.standby_ids = client_ids
 
     def announce_change(self):
         pass
@@ -247,9 +252,12 @@ def refuse_updates(fleet, job, refused_ids):
         lagging_clients = [client for key, client in job.clients.items() if key in refused_ids]
         job.stalled_ids = {item.client_id for item in lagging_clients if fleet.now > item.invited_at + 15}
         job.can_commit = len(job.clients) - len(lagging_clients) >= job.demand.min_count
-        job.demand = replace(
-            job.demand, activity=replace(job.demand.activity, lagging_clients=lagging_clients)
+        activity = replace(
+            job.demand.activity,
+            lagging_clients=lagging_clients,
+            has_finished_client=len(job.clients) > len(lagging_clients),
         )
+        job.demand = replace(job.demand, activity=activity)
         for key, client in job.clients.items():
             client.has_delivered, client.pace = key not in refused_ids, PaceReport(1, 1.0)
         return get_demand()
@@ -275,11 +283,7 @@ def count_new_versions(fleet, seconds):
     ]
 
 
-STARVATION_MARK = pytest.mark.xfail(strict=True, reason="the jobs do not exchange the silent clients")
-STARVING_SEEDS = (10, 11, 19, 31, 34, 35, 41, 45)
-
-
-@pytest.mark.parametrize("is_alone", [True, pytest.param(False, marks=STARVATION_MARK)])
+@pytest.mark.parametrize("is_alone", [True, False])
 def test_a_job_commits_although_half_of_the_clients_fail_only_in_it(is_alone):
     for indices in itertools.combinations(range(10), 5):
         fleet = Fleet(10)
@@ -291,10 +295,7 @@ def test_a_job_commits_although_half_of_the_clients_fail_only_in_it(is_alone):
         assert set(count_new_versions(fleet, 20)) == {20}, indices
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [pytest.param(seed, marks=STARVATION_MARK if seed in STARVING_SEEDS else ()) for seed in range(50)],
-)
+@pytest.mark.parametrize("seed", range(50))
 def test_two_jobs_commit_if_the_clients_that_work_in_each_suffice_for_both_minima(seed):
     generator = random.Random(seed)
     min_counts = [generator.randint(2, 6) for _ in range(2)]
@@ -325,5 +326,29 @@ def test_a_job_whose_clients_are_all_silent_leaves_a_healthy_job_its_minimum(pri
     healthy = fleet.add_job("healthy", 4, min_count=4)
     fleet.run_check_ins(1)
     refuse_updates(fleet, fleet.add_job("silent", 4, min_count=4, priority=priority), set(fleet.check_ins))
-    assert count_new_versions(fleet, 3000) == [3000, 0]
+    assert count_new_versions(fleet, 200) == [200, 0]
     assert not healthy.withdrawn_ids
+    # A retry exchanges clients, because only those of the other job may work.
+    assert count_new_versions(fleet, 2800) == [2800, 0]
+
+
+def test_a_silent_client_costs_a_job_with_long_rounds_no_share_of_its_cohort():
+    fleet = Fleet(20)
+    job = fleet.add_job("long", 20, min_count=4, priority=100, can_commit=False)
+    fleet.run_check_ins(1)
+    fleet.add_job("short", 20, min_count=4, priority=0.01)
+    activity = replace(job.demand.activity, lagging_clients=[job.clients["en-US-0"]])
+    for step_count in range(10):
+        job.demand = replace(job.demand, activity=replace(activity, completed_step_count=step_count))
+        fleet.run_check_ins(10)
+    assert len(job.clients) >= 13
+
+
+@pytest.mark.xfail(strict=True, reason="a trainer call that never returns looks like a fault of its job")
+def test_an_urgent_job_replaces_deadlocked_clients_from_the_minimum_of_an_endless_job():
+    fleet = ModelFleet(4, random.Random(0))
+    background = fleet.add_job(min_count=2, cohort_size=2)
+    fleet.run_for(30)
+    faults = dict.fromkeys(fleet.clients.keys() - background.clients.keys(), "deadlocked_load")
+    urgent = fleet.add_job(min_count=2, cohort_size=2, priority=100, faults=faults)
+    assert fleet.run_until(lambda: urgent.commit_times, 3600)

@@ -189,14 +189,7 @@ def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fa
     run_checked_simulation(run_schedule, client_count=8)
 
 
-STARVATION_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the jobs do not exchange the silent clients"
-)
-
-
-@pytest.mark.parametrize(
-    "fault", [pytest.param(fault, marks=() if fault == "load_error" else STARVATION_MARK) for fault in FAULTS]
-)
+@pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("seed", [0, 2])
 def test_two_jobs_exchange_the_clients_that_fail_in_only_one(seed, fault, client_faults):
     async def run_schedule(cluster):
@@ -240,12 +233,7 @@ def test_two_slow_jobs_start_together(delay, client_faults):
     run_checked_simulation(run_schedule, client_count=6)
 
 
-TAKES_DONOR_MINIMUM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a job replaces silent clients from another job's minimum"
-)
-
-
-@pytest.mark.parametrize("priority", [1, pytest.param(2, marks=TAKES_DONOR_MINIMUM)])
+@pytest.mark.parametrize("priority", [1, 2])
 def test_a_job_whose_steps_hang_leaves_a_healthy_job_its_minimum(priority, client_faults, withdrawals):
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -262,7 +250,6 @@ def test_a_job_whose_steps_hang_leaves_a_healthy_job_its_minimum(priority, clien
     assert OTHER_ID not in dict(withdrawals)
 
 
-@TAKES_DONOR_MINIMUM
 def test_a_slow_job_with_a_higher_priority_starts_beside_a_healthy_one(client_faults, withdrawals):
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -277,7 +264,6 @@ def test_a_slow_job_with_a_higher_priority_starts_beside_a_healthy_one(client_fa
     run_checked_simulation(run_schedule, client_count=6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the jobs take each other's loading clients")
 def test_two_slow_jobs_start_if_the_first_has_invited_all_clients(client_faults, withdrawals):
     def has_client_moved_twice():
         return len({client_id for _, client_id in withdrawals}) < len(withdrawals)
@@ -413,12 +399,7 @@ def test_a_job_with_hung_clients_gives_them_up_when_its_slow_upload_ends(client_
     run_checked_simulation(run_schedule, parameter_count=2**18, coordinator_count=1)
 
 
-HAS_NO_UPLOADER_IDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="aggregators report no ids of the clients that are uploading"
-)
-
-
-@pytest.mark.parametrize("bytes_per_second", [math.inf, pytest.param(2000, marks=HAS_NO_UPLOADER_IDS)])
+@pytest.mark.parametrize("bytes_per_second", [math.inf, 2000])
 def test_a_job_with_hung_clients_gives_them_up_during_a_long_upload(
     bytes_per_second, client_faults, withdrawals
 ):

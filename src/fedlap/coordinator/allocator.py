@@ -2,20 +2,21 @@
 
 Each job has a claim on one more client, whose rank falls as its cohort fills. An idle client is offered to
 the eligible jobs in the order of their claims. A job that idle clients do not fill takes the clients on which
-another job has a weaker claim. A job without progress has the weakest. See journal/concurrent-jobs.md.
+another job has a weaker claim. A job keeps its minimum only during a lease (lease.py). journal/bugs/r6-G2-leases.md
+has the argument for bounded progress.
 """
 
 import heapq
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.lease import JobActivity, Lease
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
-from fedlap.coordinator.stall_detector import JobActivity, StallDetector
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.eligibility import Condition, is_eligible
@@ -30,7 +31,7 @@ _MARGIN_SHARE = 0.1
 # A commit deletes the failures that are older than this many timeouts, because they may have been transient.
 _FAILURE_RETENTION_TIMEOUTS = 128
 
-_MINIMUM, _MARGIN, _COHORT, _SURPLUS, _BLOCKED = range(5)
+_MINIMUM, _RETRY, _RESERVED, _REPLACEMENT, _MARGIN, _COHORT, _SURPLUS, _BLOCKED = range(8)
 _Rank = tuple[int, float, float]
 """One of those classes, and two tie-breakers. The lowest rank is the strongest claim."""
 
@@ -71,6 +72,9 @@ class RunningJob(Protocol):
     def withdraw_client(self, client_id: str) -> None:
         """End the client's invitation and its open rounds."""
 
+    def set_standby_ids(self, client_ids: Set[str]) -> None:
+        """Invite and keep those clients even if the cohort is full."""
+
     def announce_change(self) -> None:
         """Tell the aggregators of invitations that answer no check-in."""
 
@@ -80,31 +84,38 @@ class _Claimant:
     job_id: str
     job: RunningJob
     demand: JobDemand
-    detector: StallDetector
+    lease: Lease
     added_at: float
     window_start: float
     window_count: int = 0
     """`client_count` at `window_start`."""
     is_infeasible: bool = False
     """It could not reach min_count even with the clients that it may take."""
-    spare_times: dict[str, float] = field(default_factory=dict)
+    spares: dict[str, tuple[float, CheckIn]] = field(default_factory=dict)
     """The idle clients that it could have had in its last window, oldest first."""
     silent_ids: set[str] = field(default_factory=set)
     """The invited clients that it cannot count on, although they are not absent."""
     failure_times: dict[str, float] = field(default_factory=dict)
-    """By client that has not delivered since, when it was last silent. The job takes those clients last."""
+    """By client that has not delivered since, when it became silent. The job takes those clients last."""
+    pending_count: int = 0
+    """Its silent clients that are present, and those in `lease.transferred_ids`."""
+    reserved_ids: set[str] = field(default_factory=set)
+    """While it is blocked, its min_count longest-invited clients, if one may be in a slow load or step."""
+    max_claim_class: int = _MINIMUM
+    """The strongest class of its claims on further clients."""
 
     @property
     def client_count(self) -> int:
         return max(len(self.job.clients) - self.demand.absent_count - len(self.silent_ids), 0)
 
     @property
-    def is_blocked(self) -> bool:
-        return self.detector.blocked_at is not None
+    def missing_count(self) -> int:
+        """The clients that its minimum lacks even if all silent ones are only slow."""
+        return self.demand.min_count - self.client_count - self.pending_count
 
     @property
-    def supply_count(self) -> int:
-        return self.client_count + len(self.spare_times)
+    def is_stalled(self) -> bool:
+        return self.lease.is_blocked or (self.is_infeasible and self.missing_count > 0)
 
     @property
     def margin_count(self) -> int:
@@ -115,80 +126,76 @@ class _Claimant:
         return max(_WINDOW_PERIODS * self.demand.period_seconds, _MIN_WINDOW_SECONDS)
 
     def compute_rank(self, count: int) -> _Rank:
-        """Return the rank of the job's claim on its `count`-th client."""
-        demand = self.demand
-        # A retry gets only what one commit needs.
-        is_unneeded = self.detector.failure_count > 0 and count > demand.min_count + self.margin_count
-        if self.is_blocked or is_unneeded or (self.is_infeasible and self.client_count < demand.min_count):
-            return _BLOCKED, -demand.priority, demand.submitted_at
+        """Return the rank of the job's claim on the `count`-th client that it has."""
+        demand, order = self.demand, (-self.demand.priority, self.demand.submitted_at)
+        if self.is_stalled:
+            return _BLOCKED, *order
         # Jobs reach their minimum one after another, because equal shares could leave all below it.
         if count <= demand.min_count + self.margin_count:
-            return _MINIMUM if count <= demand.min_count else _MARGIN, -demand.priority, demand.submitted_at
+            return _MINIMUM if count <= demand.min_count else _MARGIN, *order
+        if self.lease.failure_count or self.max_claim_class != _MINIMUM:
+            return _BLOCKED, *order  # It gets only what one commit needs.
         share = count / demand.cohort_size
         return _COHORT if share <= 1 else _SURPLUS, share / demand.priority, demand.submitted_at
 
-    def refresh_demand(self, now: float) -> None:
+    def compute_claim(self, count: int) -> _Rank:
+        """Return the rank of its claim on a further client, which would be the `count`-th."""
+        rank = self.compute_rank(count)
+        return max(rank[0], self.max_claim_class), *rank[1:]
+
+    def refresh_demand(self, transferred_clients: Sequence[InvitedClient], now: float) -> None:
         self.demand, min_time = self.job.get_demand(), now - self.window_seconds
-        if next(iter(self.spare_times.values()), math.inf) < min_time:
-            self.spare_times = {key: at for key, at in self.spare_times.items() if at >= min_time}
-        activity = self.demand.activity
-        if activity.latest_version > self.detector.activity.latest_version:
-            self._prune_failures(now)
-        self.detector.record_activity(activity, self.job.clients.values(), now)
-        previous_ids, self.silent_ids = self.silent_ids, self.detector.list_silent_ids(now)
-        if self.silent_ids - previous_ids and self.client_count < self.demand.min_count:
-            # Replace them or block the job now: in another job they would look like replacements.
-            self.window_start, self.window_count = -math.inf, self.client_count
-        self.failure_times |= dict.fromkeys(self.silent_ids, now)
+        if next(iter(self.spares.values()), (math.inf,))[0] < min_time:
+            self.spares = {key: spare for key, spare in self.spares.items() if spare[0] >= min_time}
+        activity, lease, clients = self.demand.activity, self.lease, self.job.clients
+        if activity.latest_version > lease.activity.latest_version:
+            min_time = now - _FAILURE_RETENTION_TIMEOUTS * activity.timeout_seconds
+            self.failure_times = {
+                key: failed_at
+                for key, failed_at in self.failure_times.items()
+                if failed_at >= min_time and not (key in clients and clients[key].has_delivered)
+            }
+        lease.record_activity(activity, [*clients.values(), *transferred_clients], now)
+        lease.transferred_ids &= {
+            client.client_id for client in transferred_clients if now <= client.present_until
+        }
+        previous_ids, self.silent_ids = self.silent_ids, lease.list_silent_ids(now)
+        if new_ids := self.silent_ids - previous_ids:
+            self.failure_times |= dict.fromkeys(new_ids, now)
+            if self.client_count < self.demand.min_count:
+                self.window_start, self.window_count = -math.inf, self.client_count
         # A suspended client may return only after an hour, so a minimum must not depend on it.
         suspended_ids = {item.client_id for item in activity.lagging_clients if now > item.present_until}
+        self.pending_count = len(self.silent_ids - suspended_ids) + len(lease.transferred_ids)
         if self.client_count - len(suspended_ids - self.silent_ids) < self.demand.min_count:
             self.silent_ids |= suspended_ids
-        if self.client_count >= self.demand.min_count:
-            self.detector.start_attempt(now)
-
-    def _prune_failures(self, now: float) -> None:
-        min_time = now - _FAILURE_RETENTION_TIMEOUTS * self.demand.activity.timeout_seconds
-        clients = self.job.clients
-        self.failure_times = {
-            key: failed_at
-            for key, failed_at in self.failure_times.items()
-            if failed_at >= min_time and not (key in clients and clients[key].has_delivered)
-        }
-
-    def count_retained_failures(self, receiver: "_Claimant") -> int:
-        """Count the reinvited failed clients that `receiver` cannot take. They replace no working client."""
-        return sum(
-            not (client.has_delivered or receiver.can_use(client.report))
-            for key in self.failure_times.keys() - self.silent_ids
-            if (client := self.job.clients.get(key))
-        )
+        self.reserved_ids, min_count = set(), self.demand.min_count
+        if self.missing_count <= 0 and lease.is_blocked:
+            oldest = heapq.nsmallest(min_count, self.list_present_clients(now), lambda item: item.invited_at)
+            if lease.has_pending_work(oldest, now):
+                self.reserved_ids = {client.client_id for client in oldest}
+        elif self.missing_count <= 0:
+            lease.start_term(now)
 
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [item for item in self.job.clients.values() if now <= min(item.present_until, item.task_end)]
 
-    def has_only_failing_clients(self, now: float) -> bool:
-        """Return whether it has min_count present clients, and each of them lags or has never delivered."""
-        clients = self.list_present_clients(now)
-        lagging_ids = {item.client_id for item in self.demand.activity.lagging_clients}
-        is_working = any(item.has_delivered and item.client_id not in lagging_ids for item in clients)
-        return len(clients) >= self.demand.min_count and not is_working
-
-    def list_reserved_ids(self, now: float) -> set[str]:
-        """Return the min_count longest-invited clients, while one of them may be in a slow load or step."""
-        min_count = self.demand.min_count
-        clients = heapq.nsmallest(min_count, self.list_present_clients(now), key=lambda item: item.invited_at)
-        is_reserved = len(clients) == min_count and self.detector.has_pending_work(clients, now)
-        return {client.client_id for client in clients} if is_reserved else set()
+    def classify_client(self, client: InvitedClient) -> Literal["working", "loading", "silent", "reserved"]:
+        if client.client_id in self.reserved_ids:
+            return "reserved"
+        if client.client_id in self.silent_ids:
+            return "silent"
+        is_loaded = client.report.pending_bytes is not None and client.client_id not in self.failure_times
+        return "working" if is_loaded or client.has_delivered else "loading"
 
     def withdraw_client(self, client_id: str, now: float) -> None:
-        """Give the client to another job."""
+        """Give the client to a job with a stronger claim."""
         self.job.withdraw_client(client_id)
-        self.detector.record_lost_client(now)
-        if client_id in self.silent_ids:
-            self.silent_ids.remove(client_id)
-        elif self.client_count < self.demand.min_count:
-            self.detector.stop_attempt()  # A stronger claim has preempted it.
+        self.pending_count -= client_id in self.silent_ids
+        self.silent_ids.discard(client_id)
+        if self.missing_count > 0:
+            self.reserved_ids = set()
+            self.lease.record_preemption(now)
 
     def has_client(self, client_id: str) -> bool:
         return client_id in self.job.clients or client_id in self.job.member_ids
@@ -209,11 +216,31 @@ class _Claimant:
             self.job.announce_change()
         return is_invited
 
-    def record_spare_client(self, client_id: str, now: float) -> None:
-        self.spare_times.pop(client_id, None)
-        self.spare_times[client_id] = now
-        if len(self.spare_times) > self.demand.cohort_size:
-            del self.spare_times[next(iter(self.spare_times))]
+    def record_spare_client(self, report: ClientReport, now: float) -> None:
+        self.spares.pop(report.client_id, None)
+        self.spares[report.client_id] = now, report.check_in
+        if len(self.spares) > self.demand.cohort_size:
+            del self.spares[next(iter(self.spares))]
+
+
+class _Pool(NamedTuple):
+    """The clients of one donor and state that a receiver can use."""
+
+    donor: _Claimant
+    state: str
+    clients: list[InvitedClient]
+    counts: Counter[str]
+    """Of all the donor's clients, by state."""
+
+    def compute_rank(self, *, has_hysteresis: bool) -> _Rank:
+        """Only a working client replaces a working one. A loading one replaces no silent one."""
+        donor, counts = self.donor, self.counts
+        if self.state == "reserved":
+            return _RESERVED, -donor.demand.priority, donor.demand.submitted_at
+        count = counts["working"] + (self.state != "working") * counts[self.state]
+        is_replacement = self.state == "loading" and counts.total() > donor.demand.min_count
+        compute_rank = donor.compute_claim if is_replacement else donor.compute_rank
+        return compute_rank(count - has_hysteresis * donor.margin_count)
 
 
 class _Move(NamedTuple):
@@ -229,9 +256,7 @@ class ClientAllocator:
 
     def add_job(self, job_id: str, job: RunningJob, now: float) -> None:
         demand = job.get_demand()
-        self._claimants[job_id] = _Claimant(
-            job_id, job, demand, StallDetector(demand.activity, now), now, now
-        )
+        self._claimants[job_id] = _Claimant(job_id, job, demand, Lease(demand.activity, now), now, now)
         self.withdraw_shared_members(job_id, job.member_ids)
 
     def withdraw_shared_members(self, job_id: str, member_ids: Set[str]) -> None:
@@ -278,10 +303,12 @@ class ClientAllocator:
     def rebalance_clients(self, now: float) -> None:
         """Read the demands, and move clients to the starved jobs."""
         for claimant in self._claimants.values():
-            was_blocked = claimant.is_blocked
-            claimant.refresh_demand(now)
-            if claimant.is_blocked and not was_blocked:
+            was_blocked = claimant.lease.is_blocked
+            claimant.refresh_demand(self._list_foreign_clients(claimant, claimant.lease.transferred_ids), now)
+            claimant.max_claim_class = self._choose_claim_class(claimant, now)
+            if claimant.lease.is_blocked and not was_blocked:
                 self._end_windows()
+        self._set_standby_ids()
         for claimant in self._sort_claimants(self._claimants.values()):
             deficit_count = claimant.demand.cohort_size - claimant.client_count
             if deficit_count > 0 and now < claimant.window_start + claimant.window_seconds:
@@ -291,12 +318,35 @@ class ClientAllocator:
             is_starved = deficit_count > 0 and growth_count < _MIN_GROWTH_SHARE * (
                 deficit_count + growth_count
             )
-            if is_starved and not (claimant.is_blocked or claimant.demand.activity.has_outage):
+            if is_starved and not claimant.lease.is_blocked:
                 self._take_clients(claimant, now)
             claimant.window_start, claimant.window_count = now, claimant.client_count
-        for claimant in sorted(self._claimants.values(), key=lambda item: item.detector.retry_at):
+        for claimant in sorted(self._claimants.values(), key=lambda item: item.lease.retry_at):
             if self._is_retry_due(claimant, now):
-                claimant.detector.unblock_job()
+                claimant.lease.unblock_job()
+
+    def _list_foreign_clients(self, claimant: _Claimant, client_ids: Set[str]) -> list[InvitedClient]:
+        """Return those of `client_ids` that jobs other than `claimant` have invited."""
+        others = (item.job.clients for item in self._claimants.values() if item is not claimant)
+        return [clients[key] for clients in others for key in sorted(client_ids & clients.keys())]
+
+    def _choose_claim_class(self, claimant: _Claimant, now: float) -> int:
+        """A trainer call that never returns disables its client for all jobs. So after a failure, a job takes
+        from another's minimum only with evidence that its calls return."""
+        lease = claimant.lease
+        failed_ids = {key for key, at in claimant.failure_times.items() if at > lease.finished_at}
+        states = map(claimant.classify_client, claimant.list_present_clients(now) if failed_ids else ())
+        if not failed_ids or Counter(states)["working"] >= claimant.demand.min_count:
+            return _MINIMUM
+        if claimant.missing_count <= 0:
+            return _RETRY if lease.failure_count else _REPLACEMENT
+        clients = self._list_foreign_clients(claimant, failed_ids)
+        return _MINIMUM if any(client.report.pending_bytes is not None for client in clients) else _RETRY
+
+    def _set_standby_ids(self) -> None:
+        client_ids = {key for item in self._claimants.values() for key in item.lease.transferred_ids}
+        for claimant in self._claimants.values():
+            claimant.job.set_standby_ids(client_ids & claimant.job.clients.keys())
 
     def _end_windows(self) -> None:
         """Let each job take the clients of one that was just blocked, before a third one is retried."""
@@ -306,13 +356,14 @@ class ClientAllocator:
 
     def _is_retry_due(self, claimant: _Claimant, now: float) -> bool:
         """The other jobs commit between two retries, however long their rounds are and many jobs retry."""
-        blocked_at, retry_at = claimant.detector.blocked_at, claimant.detector.retry_at
+        blocked_at, retry_at = claimant.lease.blocked_at, claimant.lease.retry_at
         if blocked_at is None or claimant.demand.activity.has_outage:
             return False
-        others = [item for item in self._claimants.values() if not (item.is_blocked or item.is_infeasible)]
+        jobs = self._claimants.values()
+        others = [item for item in jobs if not (item.lease.is_blocked or item.is_infeasible)]
         if now < retry_at:
-            return claimant.detector.can_skip_backoff and not others
-        return all(item.detector.committed_at > blocked_at for item in others if item.added_at < retry_at)
+            return claimant.lease.can_skip_backoff and not others
+        return all(item.lease.committed_at > blocked_at for item in others if item.added_at < retry_at)
 
     def _record_invited_reports(self, claimant: _Claimant, reports: Iterable[ClientReport]) -> list[str]:
         accepted = []
@@ -344,94 +395,115 @@ class ClientAllocator:
             holder.job.withdraw_client(client_id)
         for claimant in claimants:
             if chosen is not None:
-                claimant.spare_times.pop(client_id, None)
+                claimant.spares.pop(client_id, None)
             elif (
                 claimant.client_count >= claimant.demand.cohort_size
                 and client_id not in claimant.failure_times
             ):
-                claimant.record_spare_client(client_id, now)
+                claimant.record_spare_client(report, now)
         return chosen
 
     def _take_clients(self, receiver: _Claimant, now: float) -> None:
-        detector, min_count = receiver.detector, receiver.demand.min_count
-        moves = self._plan_moves(receiver, now)
-        if receiver.client_count + len(moves) < min_count:
-            if receiver.demand.activity.is_uploading:
-                return  # An upload that saturates a link delays its client's check-ins, so it looks absent.
-            receiver.is_infeasible = True
-            # It would otherwise take the same clients again, as soon as another job has made them work.
-            has_failed = detector.has_taken_clients or len(receiver.list_present_clients(now)) >= min_count
-            if detector.is_attempting and has_failed:
-                detector.block_job(now)
-                self._end_windows()
-            detector.stop_attempt()
+        lease, activity = receiver.lease, receiver.demand.activity
+        clients = self._list_foreign_clients(receiver, lease.transferred_ids)
+        loaded_ids = {client.client_id for client in clients if client.report.pending_bytes is not None}
+        lease.transferred_ids -= loaded_ids
+        receiver.pending_count -= len(loaded_ids)
+        moves = [] if activity.has_outage else self._plan_moves(receiver, now)
+        if len(moves) < receiver.missing_count:
+            # An upload that saturates a link delays its client's check-ins, so that client looks absent.
+            if not activity.is_uploading:
+                receiver.is_infeasible = True
+                lease.abort_term(now)
+                if lease.is_blocked:
+                    self._end_windows()
             return
-        detector.start_attempt(now)
+        lease.start_term(now)
         for donor, client in moves:
             if receiver.offer_invited_client(client, now):
                 donor.withdraw_client(client.client_id, now)
-                detector.has_taken_clients = True
+                lease.has_moved_clients = True
+        failed_ids = (receiver.failure_times.keys() & receiver.job.clients.keys()) - receiver.silent_ids
+        is_short = (
+            receiver.client_count - len(failed_ids) < receiver.demand.min_count and not activity.has_outage
+        )
+        if is_short and receiver.max_claim_class != _REPLACEMENT:
+            self._transfer_silent_clients(receiver, now)
+
+    def _transfer_silent_clients(self, source: _Claimant, now: float) -> None:
+        """Move them to jobs whose clients `source` can use. Each one that loads there is a surplus."""
+        clients = [item for item in source.list_present_clients(now) if item.client_id in source.silent_ids]
+        for target in (item for item in self._claimants.values() if clients and item is not source):
+            working_count = sum(
+                source.can_use(client.report) and target.classify_client(client) == "working"
+                for client in target.list_present_clients(now)
+            )
+            candidates = [
+                client
+                for client in clients
+                if client.client_id in source.silent_ids
+                and client.client_id not in target.failure_times
+                and target.can_use(client.report)
+                and not target.demand.activity.may_be_loading(client, now)
+            ][:working_count]
+            target.job.set_standby_ids({client.client_id for client in candidates})
+            for client in candidates:
+                if target.offer_invited_client(client, now):
+                    source.job.withdraw_client(client.client_id)
+                    source.silent_ids.remove(client.client_id)
+                    source.lease.transferred_ids.add(client.client_id)
+                    source.failure_times[client.client_id], source.lease.has_moved_clients = now, True
+        self._set_standby_ids()
 
     def _plan_moves(self, receiver: _Claimant, now: float) -> list[_Move]:
         """Take from the weakest claim first, and a job's members last, because they lose their round."""
-        donors = {job_id: item for job_id, item in self._claimants.items() if item is not receiver}
-        candidates: dict[str, list[InvitedClient]] = {}
-        silent_moves, failed_moves = list[_Move](), list[_Move]()
-        # Two jobs with slow loads would otherwise discard each other's.
-        is_starting = receiver.detector.failure_count == 0 and bool(receiver.list_reserved_ids(now))
-        for job_id, donor in donors.items():
-            candidates[job_id], reserved_ids = [], donor.list_reserved_ids(now)
-            is_stalled = donor.is_blocked or donor.is_infeasible
-            for client in (item for item in donor.list_present_clients(now) if receiver.can_use(item.report)):
-                is_reserved = client.client_id in reserved_ids
-                is_silent = client.client_id in donor.silent_ids or (is_reserved and is_stalled)
-                if is_starting and is_reserved and (is_silent or client.pace is None):
-                    continue
-                if client.client_id in receiver.failure_times and (is_silent or donor.is_blocked):
-                    failed_moves.append(_Move(donor, client))
-                elif is_silent:
-                    silent_moves.append(_Move(donor, client))
-                else:
-                    candidates[job_id].append(client)
-            candidates[job_id].sort(
+        pools = list[_Pool]()
+        failure_times, transferred_ids = receiver.failure_times, receiver.lease.transferred_ids
+        # While its own loads or steps may only be slow, it discards no others and retries no failed client.
+        is_waiting = receiver.missing_count <= 0 and receiver.lease.failure_count == 0
+        for donor in (item for item in self._claimants.values() if item is not receiver):
+            # An idle client that the receiver could use itself is no reason to take a working one.
+            counts = Counter(working=sum(not receiver.can_use(item) for _, item in donor.spares.values()))
+            candidates = defaultdict[str, list[InvitedClient]](list)
+            for client in donor.list_present_clients(now):
+                state = donor.classify_client(client)
+                counts[state] += 1
+                is_pending = state == "reserved" if donor.is_stalled else state != "working"
+                is_excluded = (is_waiting and is_pending) or client.client_id in transferred_ids
+                if receiver.can_use(client.report) and not is_excluded:
+                    candidates[state].append(client)
+            pools += (_Pool(donor, state, clients, counts) for state, clients in candidates.items())
+        for pool in pools:
+            pool.clients.sort(
                 key=lambda item: (
-                    item.client_id not in receiver.failure_times,
+                    -failure_times.get(item.client_id, -math.inf),
                     not item.was_assigned,
-                    item.reported_at,
+                    item.invited_at,
                 )
             )
-        # A silent client, or a stalled job's reserved one, may only be slow, so it moves only for a minimum.
-        missing_count = max(receiver.demand.min_count - receiver.client_count, 0)
-        moves = silent_moves[:missing_count]
-        counts = {
-            job_id: donor.supply_count - donor.count_retained_failures(receiver)
-            for job_id, donor in donors.items()
-        }
-        # The receiver itself may make clients silent, so only a higher priority replaces them from a minimum.
-        is_replacing = receiver.has_only_failing_clients(now)
-        protected_ids = {
-            job_id
-            for job_id, donor in donors.items()
-            if is_replacing and donor.demand.priority >= receiver.demand.priority
-        }
-        for count in range(receiver.client_count + len(moves) + 1, receiver.demand.cohort_size + 1):
-            has_hysteresis = count > receiver.demand.min_count
-            ranks = [
-                (donor.compute_rank(counts[job_id] - has_hysteresis * donor.margin_count), job_id)
-                for job_id, donor in donors.items()
-                if candidates[job_id]
-                and not (job_id in protected_ids and donor.compute_rank(counts[job_id])[0] == _MINIMUM)
-            ]
-            if not ranks or max(ranks)[0] <= receiver.compute_rank(count):
+        moves = list[_Move]()
+        for count in range(receiver.client_count + 1, receiver.demand.cohort_size + 1):
+            claim, is_optional = receiver.compute_claim(count), count > receiver.demand.min_count
+            options = []
+            for index, pool in enumerate(pools):
+                if pool.clients and claim < (rank := pool.compute_rank(has_hysteresis=is_optional)):
+                    failed_at = failure_times.get(pool.clients[-1].client_id, -math.inf)
+                    if failed_at == -math.inf or not (is_optional or is_waiting):
+                        # A client that is not working may have to end a call first.
+                        is_free = pool.state == "working" and rank[0] >= _MARGIN
+                        options.append((-failed_at, is_free, rank, pool.state == "loading", index))
+            if not options:
                 break
-            _, job_id = max(ranks)
-            counts[job_id] -= 1
-            moves.append(_Move(donors[job_id], candidates[job_id].pop()))
-        return moves + failed_moves[: max(missing_count - len(moves), 0)]
+            pool = pools[max(options)[-1]]
+            pool.counts[pool.state] -= 1
+            moves.append(_Move(pool.donor, pool.clients.pop()))
+        return moves
 
     def _find_holder(self, client_id: str) -> _Claimant | None:
         return next((item for item in self._claimants.values() if item.has_client(client_id)), None)
 
     @staticmethod
     def _sort_claimants(claimants: Iterable[_Claimant]) -> list[_Claimant]:
-        return sorted(claimants, key=lambda item: item.compute_rank(item.supply_count + 1))
+        return sorted(
+            claimants, key=lambda item: item.compute_claim(item.client_count + len(item.spares) + 1)
+        )

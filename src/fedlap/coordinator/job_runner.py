@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Mapping, Sequence, Set
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -19,11 +20,11 @@ from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.quality import add_statistics, assess_comparison, assess_quality
 from fedlap.coordinator.funnel.outcomes import ClientOutcomes
+from fedlap.coordinator.lease import JobActivity
 from fedlap.coordinator.remaining_costs import fetch_remaining_costs
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
-from fedlap.coordinator.stall_detector import JobActivity
 from fedlap.coordinator.state import service_state as transitions
 from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
@@ -156,22 +157,31 @@ class JobRunner:
             invitations.max_load_seconds,
             _MIN_ACTIVITY_TIMEOUT_SECONDS,
         )
-        update_count, is_uploading = 0, False
+        readiness, update_count, is_uploading = invitations.readiness, 0, False
+        finished_ids = {client.client_id for client in readiness.ready}
+        active_ids = finished_ids.union(client.client_id for client in readiness.catching_up)
+        if open_rounds:
+            finished_ids &= {key for item in open_rounds for key in item.progress.delivered_ids}
+        for item in open_rounds:
+            finished_ids -= set(item.client_ids).difference(item.progress.delivered_ids)
         for oldest in open_rounds[:1]:
             update_count = min(len(oldest.progress.delivered_ids), min_updates)
+            possible_count = len(active_ids.union(oldest.progress.delivered_ids))
             is_uploading = (
                 self._pool.has_advancing_upload(self.job_id, oldest.number, timeout_seconds)
-                and update_count < min_updates
+                and update_count < min_updates <= possible_count + max(oldest.progress.active_upload_count, 1)
                 and scheduler.outage is None
                 and sum(self._pool.count_refusals(self.job_id, oldest.number).values()) < min_updates
             )
-        lagging_clients = (*invitations.readiness.catching_up, *invitations.readiness.stalled)
+        lagging_clients = (*readiness.catching_up, *readiness.stalled)
         return JobActivity(
             timeout_seconds=timeout_seconds,
             latest_version=self.chain.latest_version,
             completed_step_count=update_count + len(self._step_times),
             lagging_clients=lagging_clients,
-            is_idle=len(invitations.readiness.ready) >= min_updates and not (lagging_clients or open_rounds),
+            load_seconds=median([client.load_seconds or 0.0 for client in readiness.ready] or [0.0]),
+            has_finished_client=bool(finished_ids),
+            is_idle=len(readiness.ready) >= min_updates and not (lagging_clients or open_rounds),
             is_uploading=is_uploading,
             has_outage=scheduler.outage is not None,
         )

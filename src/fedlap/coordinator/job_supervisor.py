@@ -188,6 +188,9 @@ class _ContainedJob:
             invited_ids = self._runner.record_reports(reports)
         return invited_ids
 
+    def set_standby_ids(self, client_ids: Set[str]) -> None:
+        self._runner.scheduler.invitations.standby_ids = client_ids
+
     def announce_change(self) -> None:
         self._runner.announce_change()
 

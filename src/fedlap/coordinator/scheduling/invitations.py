@@ -87,6 +87,8 @@ class Invitations:
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
+        self.standby_ids: Set[str] = frozenset()
+        """They are invited even beyond the cohort, to replace clients that another job needs."""
         self.leaving: dict[str, InvitedClient] = {}
         """Members that were released while they were ready. They stay for their open round."""
         self.min_task_end: float | None = None
@@ -366,6 +368,7 @@ class Invitations:
         stalled_ids = {client.client_id for client in self.readiness.stalled} - delivered_ids
         if len(self.readiness.ready) >= self.cohort_size:
             released_ids = (*released_ids, *stalled_ids)
+        released_ids = [key for key in released_ids if key not in self.standby_ids]
         self._excluded_until |= dict.fromkeys(
             stalled_ids.intersection(released_ids), version + _EXCLUSION_ROUNDS
         )
@@ -423,6 +426,8 @@ class Invitations:
         last_round = min(self.latest_version + round_count, self._job.spec.rounds)
         if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
             return False
+        if report.client_id in self.standby_ids:
+            return True
         # Clients that have failed more often keep no other out, however quickly they ask again.
         failure_count = self._count_failures(report)
         required_count = count_required_clients(self.cohort_size)

@@ -1,7 +1,8 @@
-"""Measures whether a running job progresses, and when a stalled one is retried. No I/O, and no clock.
+"""The time for which a job may keep its minimum of clients without progress. No I/O, and no clock.
 
-An attempt starts when the job has the clients for a round, and ends with a commit or with a timeout without
-progress. The job is then blocked, whatever the cause, until it commits or its backoff ends.
+A term starts when the job has the clients for a round, and ends with a commit or with a timeout without
+progress. The job is then blocked, whatever the cause, until it commits or its backoff ends. A load or a step
+reports nothing until it ends, so the timeouts double after each term that competed with another job.
 """
 
 import math
@@ -12,14 +13,12 @@ from fedlap.coordinator.scheduling.client_registry import InvitedClient
 
 # A job's timeout is this multiple of a client's, which leaves it the time to replace silent clients.
 _JOB_TIMEOUT_FACTOR = 2
-# In one attempt, the work of so many generations of replacements counts. A fleet's turnover never ends.
+# In one term, the work of so many generations of replacements counts. A fleet's turnover never ends.
 _MAX_RENEWAL_COUNT = 2
-# A load or a step reports nothing until it ends, so each failed attempt doubles the timeouts.
-_MAX_FAILURE_COUNT = 5
-# The first backoff, in timeouts of a client. It grows faster than they do, so retries cost less and less.
-_FIRST_BACKOFF_FACTOR = 8
-_BACKOFF_GROWTH_FACTOR = 4
-_MAX_BACKOFF_SECONDS = 3600.0
+# The backoff is this multiple of failure_count and the expired timeout, so retries cost less and less.
+_BACKOFF_FACTOR = 4
+# A load may take this multiple of the median, whatever the timeout.
+_LOAD_TIMEOUT_FACTOR = 2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -31,6 +30,10 @@ class JobActivity:
     """The updates of the oldest open round, up to min_updates, and the steps of its seal."""
     lagging_clients: Sequence[InvitedClient] = ()
     """The invited clients that are catching up or stalled."""
+    load_seconds: float = 0.0
+    """The median of the ready clients."""
+    has_finished_client: bool = False
+    """A ready client has delivered all its open rounds, and at least one if any round is open."""
     is_idle: bool = False
     """It has min_updates ready clients and no lagging one, but no open round."""
     is_uploading: bool = False
@@ -38,40 +41,49 @@ class JobActivity:
     has_outage: bool = False
     """The servers accept no update, so a retry would be useless."""
 
+    def may_be_loading(self, client: InvitedClient, now: float) -> bool:
+        """Return whether `client` may be in a load of this job, which it ends before any other call."""
+        max_seconds = _LOAD_TIMEOUT_FACTOR * self.load_seconds
+        return client.load_seconds is None and now < client.invited_at + max_seconds
 
-class StallDetector:
+
+class Lease:
     def __init__(self, activity: JobActivity, now: float) -> None:
         self.activity = activity
         self.failure_count = 0
-        """Since the latest commit. Beyond the first, only attempts that took other jobs' clients count."""
+        """The expired terms since the latest commit. Beyond the first, only those with competition count."""
         self.blocked_at: float | None = None
         self.committed_at = -math.inf
-        self.has_taken_clients = False
-        """In the current attempt."""
+        self.finished_at = -math.inf
+        """The time of the latest commit or `has_finished_client`."""
+        self.has_moved_clients = False
+        """In the current term."""
+        self.transferred_ids: set[str] = set()
+        """The silent clients that it has given away in the current term, and that load another model."""
         self._progress_at: float | None = None
-        """None outside an attempt."""
+        """None outside a term."""
         self._invited_before = now
         """The work of clients that were invited later needs a renewal."""
         self._renewal_count = 0
         self._max_step_count = activity.completed_step_count
-        self._has_lost_clients = False
+        self._was_preempted = False
+        """Since the latest term expired."""
 
     @property
-    def is_attempting(self) -> bool:
-        return self._progress_at is not None
+    def is_blocked(self) -> bool:
+        return self.blocked_at is not None
 
     @property
     def retry_at(self) -> float:
         if self.blocked_at is None:
             return math.inf
-        first_seconds = _FIRST_BACKOFF_FACTOR * self.activity.timeout_seconds
-        seconds = first_seconds * math.pow(_BACKOFF_GROWTH_FACTOR, self.failure_count - 1)
-        return self.blocked_at + min(seconds, max(_MAX_BACKOFF_SECONDS, first_seconds))
+        expired_seconds = _JOB_TIMEOUT_FACTOR * self._client_timeout_seconds / 2
+        return self.blocked_at + _BACKOFF_FACTOR * self.failure_count * expired_seconds
 
     @property
     def can_skip_backoff(self) -> bool:
-        """Only its first, or stalled jobs would alternate, and soon have the longest timeouts."""
-        return self.failure_count == 1 and self._has_lost_clients
+        """Only its first, or stalled jobs would alternate, and soon have long timeouts."""
+        return self.failure_count == 1 and self._was_preempted
 
     def list_silent_ids(self, now: float) -> set[str]:
         """Return the clients that owe the job work, and have reported none for a timeout."""
@@ -81,6 +93,7 @@ class StallDetector:
             for client in self.activity.lagging_clients
             if max(client.worked_at, client.progress_at, client.invited_at) < min_time
             and not (client.was_assigned and self.activity.is_uploading)
+            and not self.activity.may_be_loading(client, now)
         }
 
     def has_pending_work(self, clients: Collection[InvitedClient], now: float) -> bool:
@@ -100,7 +113,9 @@ class StallDetector:
         has_committed, self.activity = activity.latest_version > self.activity.latest_version, activity
         if has_committed:
             self.committed_at, self.failure_count, self.blocked_at, self._max_step_count = now, 0, None, 0
-            self.stop_attempt()
+            self._end_term()
+        if has_committed or activity.has_finished_client:
+            self.finished_at = now
         has_advanced = activity.completed_step_count > self._max_step_count
         self._max_step_count = max(self._max_step_count, activity.completed_step_count)
         if self._progress_at is None:
@@ -110,30 +125,36 @@ class StallDetector:
         if now > self._progress_at + self._job_timeout_seconds:
             self._progress_at = max(self._progress_at, self._find_last_work_time(clients, now))
         if now > self._progress_at + self._job_timeout_seconds:
-            self.block_job(now)
+            self._block_job(now)
 
-    def start_attempt(self, now: float) -> None:
-        """Do nothing during an attempt or a backoff."""
+    def start_term(self, now: float) -> None:
+        """Do nothing during a term or a backoff."""
         if self._progress_at is None and self.blocked_at is None:
             self._progress_at, self._renewal_count = now, 0
             self._invited_before = now + self._client_timeout_seconds
 
-    def stop_attempt(self) -> None:
-        """End the attempt without a failure."""
-        self._progress_at, self.has_taken_clients = None, False
+    def abort_term(self, now: float) -> None:
+        """The job lacks clients. If it has taken some, it would take them again as soon as they work."""
+        if self.has_moved_clients:
+            self._block_job(now)
+        self._end_term()
 
-    def block_job(self, now: float) -> None:
-        self.failure_count = min(max(self.failure_count + self.has_taken_clients, 1), _MAX_FAILURE_COUNT)
-        self.blocked_at, self._has_lost_clients = now, False
-        self.stop_attempt()
-
-    def record_lost_client(self, now: float) -> None:
-        """A blocked job was free to commit with its clients, so its backoff starts with the first loss."""
-        if self.blocked_at is not None and not self._has_lost_clients:
-            self.blocked_at, self._has_lost_clients = now, True
+    def record_preemption(self, now: float) -> None:
+        """A blocked job was free to commit with its clients, so its backoff starts when it loses them."""
+        if self.blocked_at is not None and not self._was_preempted:
+            self.blocked_at, self._was_preempted = now, True
+        self._end_term()
 
     def unblock_job(self) -> None:
         self.blocked_at = None
+
+    def _end_term(self) -> None:
+        self._progress_at, self.has_moved_clients, self.transferred_ids = None, False, set()
+
+    def _block_job(self, now: float) -> None:
+        self.failure_count = max(self.failure_count + (self.has_moved_clients or self._was_preempted), 1)
+        self.blocked_at, self._was_preempted = now, False
+        self._end_term()
 
     @property
     def _client_timeout_seconds(self) -> float:

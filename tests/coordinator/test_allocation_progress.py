@@ -1,0 +1,120 @@
+"""Bounded progress of random jobs, in virtual time. ALLOCATION_SEED_COUNT=3000 runs more seeds."""
+
+import itertools
+import os
+import random
+
+import pytest
+
+from fedlap.protocol.eligibility import AttributeRange
+from tests.coordinator.allocation_model import FATAL_FAULTS, FAULTS, TICK_SECONDS, ModelFleet
+
+SEED_COUNT = int(os.environ.get("ALLOCATION_SEED_COUNT", 25))
+pytestmark = pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), 90}))
+
+PRIORITIES = (0.01, 1, 1, 100)
+LOAD_SECONDS = (5, 5, 20, 75, 200)
+MAX_WAIT_SECONDS = 6 * 3600
+
+
+def create_fleet(generator, stable_count, intermittent_count):
+    """Return the fleet, and the ids of the clients that are always online."""
+    fleet = ModelFleet(stable_count + intermittent_count, generator)
+    client_ids = generator.sample(list(fleet.clients), len(fleet.clients))
+    fleet.intermittent_ids = client_ids[stable_count:]
+    return fleet, client_ids[:stable_count]
+
+
+def add_random_job(fleet, generator, reliable_ids, min_count, load_times=LOAD_SECONDS, **fields):
+    """Any client outside `reliable_ids` may fail in the job."""
+    fault_share, faults = generator.choice([0, 0.5, 1] if len(reliable_ids) >= min_count else [1]), {}
+    for key in fleet.clients:
+        if key not in reliable_ids and generator.random() < fault_share:
+            faults[key] = generator.choice(FAULTS + FATAL_FAULTS * (key in fleet.intermittent_ids))
+    job = fleet.add_job(
+        min_count=min_count,
+        cohort_size=min_count + generator.randint(0, 6),
+        priority=generator.choice(PRIORITIES),
+        load_seconds=generator.choice(load_times),
+        faults=faults,
+        **fields,
+    )
+    fleet.run_for(generator.randint(0, 60))
+    return job
+
+
+def measure_max_gap(job, start_time):
+    times = [start_time, *(at for at in job.commit_times if at > start_time), job.fleet.now]
+    return max(later - earlier for earlier, later in itertools.pairwise(times))
+
+
+def test_every_job_that_would_finish_alone_finishes(seed):
+    generator, viable_jobs = random.Random(seed), []
+    fleet, stable_ids = create_fleet(generator, generator.randint(4, 10), generator.randint(0, 4))
+    for index in range(generator.randint(2, 5)):
+        min_count, is_viable = generator.randint(1, 4), index == 1 or generator.random() < 0.5
+        reliable_ids = generator.sample(
+            stable_ids, min_count if is_viable else generator.randrange(min_count)
+        )
+        max_index = max((fleet.clients[key].index for key in reliable_ids), default=3)
+        eligibility = generator.choice([{}, {"index": AttributeRange(max=max_index)}])
+        job = add_random_job(
+            fleet, generator, reliable_ids, min_count, eligibility=eligibility, round_count=20
+        )
+        viable_jobs += [job] * is_viable
+    assert fleet.run_until(lambda: all(len(job.commit_times) == 20 for job in viable_jobs), MAX_WAIT_SECONDS)
+
+
+def test_two_endless_jobs_commit_if_their_reliable_clients_are_disjoint(seed):
+    generator = random.Random(seed)
+    min_counts = [generator.randint(1, 5) for _ in range(2)]
+    fleet, stable_ids = create_fleet(
+        generator, sum(min_counts) + generator.randint(0, 2), generator.randint(0, 2)
+    )
+    jobs = [
+        add_random_job(fleet, generator, stable_ids[: min_counts[0]], min_counts[0]),
+        add_random_job(fleet, generator, stable_ids[-min_counts[1] :], min_counts[1]),
+    ]
+    assert fleet.run_until(lambda: all(len(job.commit_times) >= 20 for job in jobs), MAX_WAIT_SECONDS)
+
+
+def test_a_job_that_fails_on_all_clients_leaves_a_healthy_job_its_minimum(seed):
+    generator = random.Random(seed)
+    healthy_count, faulty_count = generator.randint(1, 5), generator.randint(1, 5)
+    fleet = ModelFleet(healthy_count + faulty_count + generator.randint(0, 6), generator)
+    healthy = fleet.add_job(min_count=healthy_count, cohort_size=healthy_count + generator.randint(0, 6))
+    fleet.run_for(30)
+    fleet.add_job(
+        min_count=faulty_count,
+        cohort_size=faulty_count + generator.randint(0, 6),
+        priority=generator.choice(PRIORITIES),
+        faults=dict.fromkeys(fleet.clients, generator.choice(FAULTS[1:] + FATAL_FAULTS)),
+    )
+    fleet.run_for(3600)
+    assert measure_max_gap(healthy, 30) <= 4 * TICK_SECONDS
+
+
+def test_two_slow_jobs_need_no_second_load_if_the_clients_suffice_for_both_minima(seed):
+    generator = random.Random(seed)
+    min_counts = [generator.randint(1, 5) for _ in range(2)]
+    fleet = ModelFleet(sum(min_counts) + generator.randint(0, 6), generator)
+    jobs = [add_random_job(fleet, generator, list(fleet.clients), count, (5, 20, 75)) for count in min_counts]
+    # A moved client first ends the load that it has begun.
+    timeout_seconds = sum(job.load_seconds for job in jobs) + 60
+    assert fleet.run_until(lambda: all(job.commit_times for job in jobs), timeout_seconds)
+
+
+def test_the_highest_priority_gets_scarce_clients_however_long_its_load(seed):
+    generator = random.Random(seed)
+    min_count = generator.randint(2, 5)
+    fleet = ModelFleet(min_count + generator.randrange(min_count), generator)
+    background = fleet.add_job(min_count=min_count, cohort_size=min_count + generator.randint(0, 6))
+    fleet.run_for(30)
+    urgent = fleet.add_job(
+        min_count=min_count, cohort_size=min_count, priority=2, load_seconds=generator.uniform(5, 400)
+    )
+    assert fleet.run_until(lambda: urgent.commit_times, MAX_WAIT_SECONDS)
+    version_count = len(background.commit_times)
+    fleet.run_for(600)
+    assert measure_max_gap(urgent, urgent.commit_times[0]) <= 2 * TICK_SECONDS
+    assert len(background.commit_times) <= version_count + 1
