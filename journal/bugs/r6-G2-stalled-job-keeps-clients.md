@@ -12,7 +12,7 @@
 | `scheduler/clients_moved_during_commit_serve_two_jobs` | 100 switches in 60 s | A cohort that was chosen before a move was recorded after it |
 | `scheduler/key_holder_outage_stalls_plain_job` | A plain job replaced no member | A masked job's unchecked uploads were an outage of every job |
 
-**Fix.** The list is gone. `coordinator/stall_detector.py` measures progress: downloaded bytes, a finished load, steps, uploads, updates and the steps of a seal.
+**Fix.** The list is gone. A stall detector, which [leases](r6-G2-leases.md) have since replaced, measures progress: downloaded bytes, a finished load, steps, uploads, updates and the steps of a seal.
 
 - A client that owes work and reports none for a timeout no longer counts, so its job takes another. The timeout is four periods, a slow load, or 30 s.
 - A job that had the clients for a round and makes no progress for two timeouts is blocked. So is one that cannot replace its silent clients.

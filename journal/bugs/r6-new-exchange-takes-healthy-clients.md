@@ -14,4 +14,4 @@
 **Test.** `test_a_job_whose_clients_are_all_silent_leaves_a_healthy_job_its_minimum` in `tests/coordinator/test_allocator.py`. A deterministic test that bounded the donor's commit gaps passed before the fix too, and was dropped.
 The script passes in all four cases, with at most 3 s between the healthy job's commits.
 
-**Limit.** A job with the stronger claim still replaces silent clients with a weaker job's, even below that job's minimum, as `priority` demands.
+**Cost.** The revert let a job starve again if clients failed only in it, and a stronger job still took a weaker one's minimum. No format changed. [Leases](r6-G2-leases.md) later fixed both, with the move in two phases.

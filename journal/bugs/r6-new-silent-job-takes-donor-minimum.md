@@ -1,4 +1,4 @@
-# New: a hung or slow job takes the clients that another job needs (partly fixed)
+# New: a hung or slow job takes the clients that another job needs
 
 **Found by** a model tester. All three are regressions from 0.5.0, and lose no data.
 
@@ -14,10 +14,12 @@
 2. The donor is then below its own minimum, so it takes the silent clients despite their [reservation](r6-new-slow-load-loses-clients.md), which discards their loads.
 3. The guard between two slow jobs applies only to a receiver that already has a reservation. A moved client ends its old load first, so it is silent again within a timeout, and moves back.
 
-**Fix, for a job without the higher priority.** If each of its `min_updates` or more present clients lags or has never delivered, it takes nothing from a donor's minimum.
+**Fix.** [Leases](r6-G2-leases.md), with their cost. All three scripts pass. The rest of this page describes the rule that they replaced.
+
+**First fix, for a job without the higher priority.** If each of its `min_updates` or more present clients lags or has never delivered, it takes nothing from a donor's minimum.
 `hung_job_takes_healthy_jobs_clients` passes with its defaults: the healthy job's longest commit gap is 2 s. Its options and the other two scripts were not rerun.
 
-**Open.** A hung or slow job with a higher priority, and cause 3. A hung job also escapes the rule while it holds a client that has delivered and does not lag.
+**It left open** a hung or slow job with a higher priority, and cause 3. A hung job also escapes the rule while it holds a client that has delivered and does not lag.
 
 **Cost.** An earlier job all of whose clients fail no longer replaces them from the minimum of a job of equal priority, which widens the [open starvation](r6-new-refused-updates-starve-job.md). No format changed.
 
@@ -30,5 +32,5 @@
 
 The urgent job's test requires three versions within 180 s of loads that hang, which the coordinator cannot distinguish from slow ones until those end.
 
-**Tests.** In `tests/deterministic/test_allocation.py`, expected to fail except for priority 1 of the first: `test_a_job_whose_steps_hang_leaves_a_healthy_job_its_minimum`,
+**Tests.** In `tests/deterministic/test_allocation.py`: `test_a_job_whose_steps_hang_leaves_a_healthy_job_its_minimum`,
 `test_a_slow_job_with_a_higher_priority_starts_beside_a_healthy_one` and `test_two_slow_jobs_start_if_the_first_has_invited_all_clients`.

@@ -19,4 +19,4 @@ The simplified job's clients in `tests/coordinator/test_allocator.py` now report
 The script passes: version 1 after 88 s and 4 loads.
 
 **Cost.** A job whose loads or first steps hang keeps `min_updates` of those clients until another job needs them for its minimum. That widens the [open starvation](r6-new-refused-updates-starve-job.md): in `test_two_jobs_exchange_the_clients_that_fail_in_only_one`, the two hung cases of seed 2 passed with the revert alone, and now fail like those of seed 0.
-If another job does lack its minimum, a slow load still succeeds only in a retry. No format changed.
+If another job does lack its minimum, a slow load still succeeds only in a retry. No format changed. [Leases](r6-G2-leases.md) have since replaced these rules.

@@ -6,9 +6,9 @@
 
 **Fix.** Aggregators report `upload_idle_seconds`, the time since an incomplete upload gained a byte. A job is uploading while that is within its timeout, and is not judged infeasible meanwhile. An open connection alone no longer counts.
 
-**The lead.** A connection that delivered no byte did not keep a job in progress, before or after the fix. A job whose other clients hang keeps them until the slow upload ends, because only counts reach the leader, not the uploaders' ids.
-A modified client can lengthen that at will, with a byte per timeout or by starting again. A minimum rate would take a slow link for a stall.
-`test_a_job_with_hung_clients_gives_them_up_during_a_long_upload` is expected to fail at 2 kB/s, and passes on a fast link.
+**The lead.** A connection that delivered no byte did not keep a job in progress, before or after the fix. A job whose other clients hung kept them until the slow upload ended.
+An upload now counts only while the uploads, the updates and the clients that are not stalled can reach `min_updates` together (`test_a_job_with_hung_clients_gives_them_up_during_a_long_upload`).
+A modified client whose update the round needs can still lengthen it at will, with a byte per timeout. A minimum rate would take a slow link for a stall.
 
 **Tests.** The last four of `tests/deterministic/test_allocation.py`. At 1 kB/s no byte of the upload reached the aggregator, so the job gave up its clients, and the test does not use that rate.
 

@@ -10,7 +10,7 @@ from fedlap.protocol.eligibility import AttributeRange
 from tests.coordinator.allocation_model import FATAL_FAULTS, FAULTS, TICK_SECONDS, ModelFleet
 
 SEED_COUNT = int(os.environ.get("ALLOCATION_SEED_COUNT", 25))
-pytestmark = pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), 90}))
+pytestmark = pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), 26, 90}))
 
 PRIORITIES = (0.01, 1, 1, 100)
 LOAD_SECONDS = (5, 5, 20, 75, 200)

@@ -265,18 +265,16 @@ def test_a_slow_job_with_a_higher_priority_starts_beside_a_healthy_one(client_fa
 
 
 def test_two_slow_jobs_start_if_the_first_has_invited_all_clients(client_faults, withdrawals):
-    def has_client_moved_twice():
-        return len({client_id for _, client_id in withdrawals}) < len(withdrawals)
-
     async def run_schedule(cluster):
         await cluster.start_servers()
         await cluster.start_clients()
         for job_id in (JOB_ID, OTHER_ID):
             await cluster.start_concurrent_job(job_id, rounds=1000, min_updates=3, clients_per_round=6)
             await asyncio.sleep(20)
-        assert not await cluster.wait_until(has_client_moved_twice, DELAY_SECONDS), withdrawals
-        for job_id in (JOB_ID, OTHER_ID):
-            await cluster.wait_for_version(1, 1.5 * DELAY_SECONDS, job_id)
+        await cluster.wait_for_version(1, DELAY_SECONDS)
+        assert OTHER_ID not in dict(withdrawals)
+        # A moved client ends the first job's load, and then needs one load of the second.
+        await cluster.wait_for_version(1, 1.5 * DELAY_SECONDS, OTHER_ID)
 
     client_faults |= {(index, job_id): "slow_load" for index in range(8) for job_id in (JOB_ID, OTHER_ID)}
     run_checked_simulation(run_schedule, client_count=8)

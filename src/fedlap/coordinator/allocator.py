@@ -2,8 +2,8 @@
 
 Each job has a claim on one more client, whose rank falls as its cohort fills. An idle client is offered to
 the eligible jobs in the order of their claims. A job that idle clients do not fill takes the clients on which
-another job has a weaker claim. A job keeps its minimum only during a lease (lease.py). journal/bugs/r6-G2-leases.md
-has the argument for bounded progress.
+another job has a weaker claim. A job keeps its minimum only during a lease (lease.py).
+journal/bugs/r6-G2-leases.md has the argument for bounded progress.
 """
 
 import heapq
@@ -409,7 +409,10 @@ class ClientAllocator:
         loaded_ids = {client.client_id for client in clients if client.report.pending_bytes is not None}
         lease.transferred_ids -= loaded_ids
         receiver.pending_count -= len(loaded_ids)
-        moves = [] if activity.has_outage else self._plan_moves(receiver, now)
+        count = receiver.client_count
+        if loaded_ids:  # They are replaced even if failed clients have refilled the minimum since.
+            count = max(min(count, receiver.demand.min_count - len(loaded_ids)), 0)
+        moves = [] if activity.has_outage else self._plan_moves(receiver, count, now)
         if len(moves) < receiver.missing_count:
             # An upload that saturates a link delays its client's check-ins, so that client looks absent.
             if not activity.is_uploading:
@@ -455,7 +458,7 @@ class ClientAllocator:
                     source.failure_times[client.client_id], source.lease.has_moved_clients = now, True
         self._set_standby_ids()
 
-    def _plan_moves(self, receiver: _Claimant, now: float) -> list[_Move]:
+    def _plan_moves(self, receiver: _Claimant, client_count: int, now: float) -> list[_Move]:
         """Take from the weakest claim first, and a job's members last, because they lose their round."""
         pools = list[_Pool]()
         failure_times, transferred_ids = receiver.failure_times, receiver.lease.transferred_ids
@@ -482,7 +485,7 @@ class ClientAllocator:
                 )
             )
         moves = list[_Move]()
-        for count in range(receiver.client_count + 1, receiver.demand.cohort_size + 1):
+        for count in range(client_count + 1, receiver.demand.cohort_size + 1):
             claim, is_optional = receiver.compute_claim(count), count > receiver.demand.min_count
             options = []
             for index, pool in enumerate(pools):
