@@ -5,7 +5,7 @@ At 100 ms it followed after about 10 s. At 300 ms it was still recovering after 
 
 **Cause.** Recovery copies one record with all its blobs. The peers deleted a blob within 2 s of the commit that released it, so a long pass failed, and the next started from a later record.
 
-**Fix.** The query that returns a record starts a lease on that record's blobs, which the copying replica renews every 3 s. One pass then suffices at any speed, and the replica counts in majorities again.
+**Fix.** After a failed pass, the query that returns a record starts a lease on that record's blobs, which the copying replica renews every 3 s. That pass then suffices at any speed, and the replica counts in majorities again.
 A lease covers no later record's blob. It ends 15 s after its last renewal, or when the peer's free space halves or falls below 256 MiB. It only postpones deletion: the rules for storing a record are unchanged.
 
 A recovering replica is excluded after 2 s, so the copied record often excludes it, and the Accepts of its readmission lose their blobs in the same way.
@@ -14,9 +14,12 @@ After 10 to 20 s it therefore copies the leader's record under a lease, as a del
 **Rejected.** More parallel downloads only move the threshold. Recovery without the blobs would count a disk that lacks committed data. Slowing the commits would let one disk set every job's pace.
 So a replica that stores less than the jobs add stays behind, as `replica_behind` says, and after another failure commits wait until it has caught up.
 
+**Failed attempt.** A lease in the first pass postponed deletions after every start, and two tests of `tests/deterministic/test_sites.py` failed with it: the loss of the leader's site with `hang_fsync-5`,
+and the probe of slow aggregators with seed 2. No replica recovers slowly in them, so a shifted schedule is the likely cause. Why they fail on that schedule was not examined.
+
 **Open.** Key holders grant no lease, because their blobs hold mask seeds, whose deletion must not wait for a slow disk. `test_slow_key_holder_recovers` is expected to fail. A peer that is short of space behaves likewise.
 
 **Tests.** `tests/replication/test_slow_recovery.py` kills the leader or the other follower once the slow replica follows. Its schedules catch six planted variants: a recovery that skips deleted blobs,
 a copy of the readmission that ignores a later promise, and leases that never expire, or keep later blobs, secret blobs or blobs on a nearly full disk. The simulated garbage collector now returns to a leased blob.
 
-**Cost.** Two optional fields in `Query`. While a replica copies, and for 15 s after any start, its peers keep the released blobs of one record. A submission that needs the space of expired jobs can be refused meanwhile.
+**Cost.** Two optional fields in `Query`. While a replica copies under a lease, and for 15 s afterwards, its peers keep the released blobs of one record. A submission that needs the space of expired jobs can be refused meanwhile.

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from fedlap.protocol.errors import UnavailableError
 from fedlap.replication.storage.blob_leases import LEASE_SECONDS, MIN_FREE_BYTES
 from tests.replication.simulation.environment import DiskImage, list_live_blobs
 from tests.replication.simulation.mutations import LEASE_MUTATIONS, apply_mutation
@@ -19,7 +20,7 @@ COLLECTION_SECONDS = 10.0
 
 
 async def start_slow_recovery(download_seconds=DOWNLOAD_SECONDS, is_excluded=False, has_secret_blobs=False):
-    """Return the cluster, the replica that recovers on an empty disk, the leader and the other follower."""
+    """Return the cluster, the slow replica, the leader and the other follower, after one failed pass."""
     cluster, leader, (slow, follower) = await start_cluster(3)
     await asyncio.sleep(5.0)
     for machine in (leader, follower):
@@ -36,13 +37,23 @@ async def start_slow_recovery(download_seconds=DOWNLOAD_SECONDS, is_excluded=Fal
         await download_blob(peer_id, digest)
 
     replica.network.download_blob = download_slowly
-    assert await wait_until(lambda: replica.recovery_record.payload)
+    store_record, recovery_records = replica.store_record, []
+
+    async def fail_first_pass(record, *arguments, **options):
+        recovery_records.append(record)
+        if len(recovery_records) == 1:
+            raise UnavailableError("the peers have deleted a blob")
+        await store_record(record, *arguments, **options)
+
+    replica.store_record = fail_first_pass
+    assert await wait_until(lambda: len(recovery_records) == 2)
     return cluster, slow, leader, follower
 
 
 def list_released_blobs(machine, digests):
-    """Return those of `digests` that the disk has and its record does not reference."""
-    return set(digests).intersection(machine.image.blobs) - set(list_live_blobs(machine.image.record.links))
+    """Return those of `digests` that the replica keeps although its record does not reference them."""
+    kept_blobs = set(filter(machine.participant.replica.is_blob_needed, digests))
+    return kept_blobs.intersection(machine.image.blobs) - set(list_live_blobs(machine.image.record.links))
 
 
 @pytest.mark.parametrize("has_commits", [False, True])

@@ -90,9 +90,10 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
 
 async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
     """Copy the highest promise and record of the lineage that a recovery quorum continues, with its blobs."""
+    needs_lease = False
     while not replica.is_recovered:
         replies = await broadcaster.collect_replies(
-            Query(includes_record=True, starts_lease=True),
+            Query(includes_record=True, starts_lease=needs_lease),
             lambda replies: _can_recover(replica, replies),
             needs_confirmation=True,
         )
@@ -116,11 +117,11 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
         promises = [reply.promised_epoch for key, reply in replies.items() if key in choice.member_ids]
         replica.recovery_record = record
         try:
-            await run_until_first_exit(
-                _store_choice(replica, choice, max(promises, default=0)), *_renew_leases(replica, record)
-            )
+            copy = _store_choice(replica, choice, max(promises, default=0))
+            await (run_until_first_exit(copy, *_renew_leases(replica, record)) if needs_lease else copy)
         except (UnavailableError, OSError) as error:
             logger.warning("recovery of record %s failed and is retried: %s", record.position, error)
+            needs_lease = True  # Only now, so that an ordinary start postpones no deletion.
             await asyncio.sleep(RETRY_SECONDS)
             continue
         if not choice.member_ids and replica.membership.peer_ids:
