@@ -15,7 +15,7 @@ After 10 to 20 s it therefore copies the leader's record under a lease, as a del
 So a replica that stores less than the jobs add stays behind, as `replica_behind` says, and after another failure commits wait until it has caught up.
 
 **Failed attempt.** A lease in the first pass postponed deletions after every start, and two tests of `tests/deterministic/test_sites.py` failed with it: the loss of the leader's site with `hang_fsync-5`,
-and the probe of slow aggregators with seed 2. No replica recovers slowly in them, so a shifted schedule is the likely cause. Why they fail on that schedule was not examined.
+and the probe of slow aggregators with seed 2. No replica recovers slowly in them, so a shifted schedule is the likely cause. Seed 4 then exceeded its limit by 2% (32.7 s) while an idle timer of the readmission ran on every replica. Why they fail on those schedules was not examined.
 
 **Open.** Key holders grant no lease, because their blobs hold mask seeds, whose deletion must not wait for a slow disk. `test_slow_key_holder_recovers` is expected to fail. A peer that is short of space behaves likewise.
 

@@ -155,12 +155,16 @@ def _renew_leases(replica: Replica, record: Record) -> list[Coroutine[None, None
 
 async def copy_readmission(replica: Replica) -> None:
     """Replace a record that excludes this replica, if each Accept loses a blob to a later commit."""
+
+    def is_excluded() -> bool:
+        return replica.membership.own_id in replica.record.exclusion.node_ids
+
     previous_epoch = None
     while True:
+        await replica.changes.wait_until(is_excluded)
         await asyncio.sleep(READMISSION_TIMEOUT_SECONDS)
-        is_excluded = replica.membership.own_id in replica.record.exclusion.node_ids
         is_readmitted = replica.is_recovered and replica.nonvoter_epoch is None
-        epoch = replica.leader_epoch if is_excluded and is_readmitted else None
+        epoch = replica.leader_epoch if is_excluded() and is_readmitted else None
         if epoch is not None and epoch == previous_epoch:
             await _copy_leader_record(replica, epoch)
         previous_epoch = epoch
