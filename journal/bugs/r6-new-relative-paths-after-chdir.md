@@ -4,10 +4,8 @@
 
 **Cause.** Long-lived objects kept relative paths, which the system resolves at each use.
 
-**Fix.** `DiskStore`, `ProfileRenewer`, `ChatFile`, `MemorisationGuard` and the profile reader make their paths absolute when they are created. Symbolic links are not resolved, so replacing one still takes effect.
+**Fix.** `DiskStore`, `ProfileRenewer`, `ChatFile`, `MemorisationGuard` and the profile reader make their paths absolute when they are created, and `serve_client` before it compiles the kernels. Symbolic links are not resolved, so replacing one still takes effect.
 
 **Tests.** `tests/client/test_relative_paths.py`.
 
 **Cost.** None. Messages name the absolute paths.
-
-`serve_client` creates the store only after it has compiled the kernels, so the working directory at that time applies.

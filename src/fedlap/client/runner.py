@@ -45,7 +45,7 @@ async def serve_client(
     The operator sees `attributes`, such as {"locale": "de-DE"}, so they must not derive from chats.
     On a non-daemon thread it outlives the main thread, but must start before that thread ends.
     """
-    renewer = None
+    directory, renewer = directory.absolute(), None
     if isinstance(profile, Bootstrap):
         renewer = ProfileRenewer(profile, directory)
         profile, refresh_token = await renewer.load_profile(), renewer.renew_profile
