@@ -15,18 +15,19 @@ from fedlap.issuer.profiles import read_profile_list, write_profile_list
 from fedlap.issuer.registry import DeviceRegistry
 from fedlap.issuer.server import run_issuer
 from fedlap.operations.cluster.provisioning import ProfileIssuer, create_access_profile, send_enrolled_count
-from fedlap.operations.enrolment import issuers
+from fedlap.operations.enrolment import enrolment_report, issuers
 from fedlap.operations.enrolment.enrolment_registry import count_enrolments, list_unsent_expiries
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.ledger_messages import hash_client_id
 from fedlap.security.generations import create_hash_entry
 from tests.coordinator.fleet import run_tasks
-from tests.issuer.fleet import Fleet
+from tests.issuer.fleet import Fleet, run_command
 from tests.revocations.test_list import SERVERS, run_nodes
 from tests.support.cluster import provision_cluster, wait_until
 
 CAP = 20
+XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count is too high")
 
 
 def open_registry(directory):
@@ -111,17 +112,39 @@ async def test_profile_that_is_issued_after_the_deployment_counts_once(fleet, ca
         await fleet.wait_for_enrolled_count(4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost disk had the later profile")
-async def test_later_profile_counts_once_after_the_loss_of_the_issuer_s_disk(fleet):
+@pytest.mark.parametrize("has_old_disk", [False, True])
+@pytest.mark.parametrize(
+    "is_count_reported",
+    [
+        pytest.param(True, marks=XFAIL),
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only a command can send the later profile again"
+            ),
+        ),
+    ],
+)
+async def test_later_profile_counts_once_after_the_loss_of_the_issuer_s_disk(
+    fleet, monkeypatch, has_old_disk, is_count_reported
+):
+    monkeypatch.setattr(enrolment_report, "ADVISORY_TIMEOUT_SECONDS", 120)
     directory, data_directory = fleet.directory / "key-holders", fleet.issuer_directory / "data"
+    async with fleet.run_issuer():
+        create_access_profile(fleet.directory, "device", "earlier")
+        await wait_until(lambda: is_sent(directory))
+    old_directory = shutil.copytree(data_directory, fleet.directory / "old-data")
     async with fleet.run_issuer():
         create_access_profile(fleet.directory, "device", "a")
         await wait_until(lambda: is_sent(directory))
     shutil.rmtree(data_directory)
+    if has_old_disk:
+        old_directory.rename(data_directory)
     async with run_tasks([run_issuer(fleet.issuer_directory)]):
         await wait_until(fleet.has_issuer_started)
         await fleet.enrol_device("a")
-        await wait_until(lambda: is_sent(directory))
+        if is_count_reported:
+            await wait_until(lambda: is_sent(directory))
     settings, profiles = (
         issuers.load_issuer_settings(fleet.directory),
         read_profile_list(fleet.issuer_directory),
@@ -179,3 +202,29 @@ async def test_revoked_profile_leaves_the_count(fleet, entry):
     assert count_enrolments(fleet.directory / "key-holders") == 1
     create_access_profile(fleet.directory, "device", "a")
     assert count_enrolments(fleet.directory / "key-holders") == 1
+
+
+@XFAIL
+@pytest.mark.parametrize("directory_name", [".", "key-holders"])
+async def test_issuer_set_records_the_device_revocations_that_release_0_5_0_skipped(
+    fleet, monkeypatch, directory_name
+):
+    monkeypatch.setattr(enrolment_report, "ADVISORY_TIMEOUT_SECONDS", 120)
+    directory = fleet.directory / "key-holders"
+    for name in "abc":
+        create_access_profile(fleet.directory, "device", name)
+    await fleet.add_revocations(f"device:a@{fleet.get_generation_id(1)}")
+    await enrolment_report.record_missing_revocations(directory, directory / "operator.toml")
+    # Release 0.5.0 recorded the chunk without its device entries.
+    with contextlib.closing(sqlite3.connect(directory / "enrolled.sqlite")) as database, database:
+        assert database.execute("SELECT * FROM recorded_chunks_v2").fetchall()
+        assert database.execute("DELETE FROM revocations_v1").rowcount == 1
+        database.execute("UPDATE row_counts_v2 SET row_count = 0 WHERE kind = 'other'")
+        database.execute("DELETE FROM expiry_counts_v2 WHERE expiry = 0")
+        database.execute("PRAGMA user_version = 2")
+    assert count_enrolments(directory) == 3
+
+    result = await run_command("issuer", "set", "--directory", fleet.directory / directory_name)
+    assert (result.exit_code, count_enrolments(directory)) == (0, 2)
+    assert dict(read_profile_list(fleet.issuer_directory))[hash_client_id("a")] == 0
+    await fleet.wait_for_enrolled_count(2)

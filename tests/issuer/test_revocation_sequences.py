@@ -142,3 +142,23 @@ async def test_no_sequence_of_faults_and_procedures_readmits_a_device(tmp_path, 
     for index, run_step in enumerate([deployment.upgrade_from_release_0_5_0, *steps]):
         await run_step()
         await deployment.check_and_revoke(f"phone-{index}", should_back_up=generator.random() < 0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only issuer.toml has the accepted loss")
+async def test_accepted_loss_of_revocations_outlasts_a_move_to_a_new_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(reporter, "INTERVAL_SECONDS", 0.1)
+    deployment = Deployment(tmp_path)
+    async with run_nodes(deployment.directory, *SERVERS):
+        await deployment.fleet.add_revocations(f"before:{deployment.fleet.get_generation_id(2)}", "device:a")
+        # The same setting must not accept a second loss after a restart.
+        for accepted_count, expected_count in ((1, 1), (1, 1), (5, 0)):
+            async with deployment.fleet.run_issuer(lost_revocation_count=accepted_count):
+                problems = (await deployment.fleet.get_status()).problems
+                assert ["has lost 1 revocation" in item for item in problems] == [True] * expected_count
+    await deployment.move_to_new_cluster()
+    async with run_nodes(deployment.directory, *SERVERS), deployment.fleet.run_issuer():
+        status = await deployment.fleet.get_status()
+        assert (status.problems, status.revoked_count) == ((), 1)
+        await deployment.fleet.enrol_device("b")
+        with pytest.raises(ForbiddenError, match="is revoked"):
+            await deployment.fleet.enrol_device("a")
