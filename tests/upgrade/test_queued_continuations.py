@@ -8,8 +8,6 @@ from fedlap.coordinator.upgrade import complete_job_records
 from tests.coordinator.jobs import create_job
 from tests.coordinator.test_state import commit_round
 
-XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the continuation starts")
-
 
 class Descriptors(dict):
     async def load_descriptor(self, job):
@@ -40,14 +38,12 @@ def list_phases(state):
     return [job.phase for job in state.jobs]
 
 
-@XFAIL
 async def test_continuation_that_would_drop_later_rounds_is_paused_until_it_is_resumed():
     state = finish_origin(await load_state(("b", "a@1")))
     assert list_phases(state) == ["finished", "paused"]
     assert list_phases(apply_action(state, "b", "resume")) == ["finished", "running"]
 
 
-@XFAIL
 async def test_cancellation_of_a_paused_continuation_pauses_its_own_continuation():
     state = finish_origin(await load_state(("b", "a@1"), ("c", "b@0")))
     assert list_phases(state) == ["finished", "paused", "queued"]

@@ -31,11 +31,19 @@ async def test_unended_jobs_finish_with_the_stored_clients_and_the_backup_is_upd
     async def have_finished():
         return {job.phase for job in (await operator.list_jobs()).jobs} == {"finished"}
 
+    async def has_left_queue():
+        return (await operator.get_job("queued")).phase != "queued"
+
     paths = [root / f"phone-{index}.toml" for index in range(2)]
     async with run_nodes(root, is_upgraded_first=False) as operator:
         await check_jobs(root, operator, {"finished": "finished"} | {key: key for key in UNENDED_IDS})
         await operator.control_job("paused", "resume")
         async with run_devices(*(Device(load_access_profile(path), path.with_suffix("")) for path in paths)):
+            await wait_until(has_left_queue, 240)
+            status = await operator.get_job("queued")
+            assert (status.phase, status.reason_code) == ("paused", "unconfirmed_origin")
+            assert status.latest_version == 0 and "from paused@1" in status.reason
+            await operator.control_job("queued", "resume")
             await wait_until(have_finished, 240)
         await export_job(operator, "running", root / "last", include_history=True)
         export = verify_export(root / "last")

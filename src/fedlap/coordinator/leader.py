@@ -289,6 +289,12 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
             "the key holders lacked the job's key or were at another round; resume it if their data has "
             "returned, else cancel it and submit --from it",
         )
+    if job.phase == "paused" and job.is_origin_unconfirmed:
+        return (
+            "unconfirmed_origin",
+            f"release 0.5.0 queued it from {job.origin} before that job ended, so it may omit later rounds; "
+            f"resume it to start from that version, or submit again --from {job.origin_id} and cancel it",
+        )
     if job.phase == "finished" and job.spec.kind == "evaluation":
         return "finished", "; ".join(job.quality.list_clauses())
     if job.phase == "finished":
