@@ -144,7 +144,6 @@ async def test_no_sequence_of_faults_and_procedures_readmits_a_device(tmp_path, 
         await deployment.check_and_revoke(f"phone-{index}", should_back_up=generator.random() < 0.3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only issuer.toml has the accepted loss")
 async def test_accepted_loss_of_revocations_outlasts_a_move_to_a_new_cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(reporter, "INTERVAL_SECONDS", 0.1)
     deployment = Deployment(tmp_path)
@@ -154,7 +153,8 @@ async def test_accepted_loss_of_revocations_outlasts_a_move_to_a_new_cluster(tmp
         for accepted_count, expected_count in ((1, 1), (1, 1), (5, 0)):
             async with deployment.fleet.run_issuer(lost_revocation_count=accepted_count):
                 problems = (await deployment.fleet.get_status()).problems
-                assert ["has lost 1 revocation" in item for item in problems] == [True] * expected_count
+                assert len(problems) == expected_count
+                assert all("lost 1 revocation" in item and "_count = 2 " in item for item in problems)
     await deployment.move_to_new_cluster()
     async with run_nodes(deployment.directory, *SERVERS), deployment.fleet.run_issuer():
         status = await deployment.fleet.get_status()

@@ -88,8 +88,8 @@ class Reporter:
             return (
                 f"the issuer has lost {format_count(count, 'revocation')} of release 0.5.0, and serves no "
                 "device: restart it with the revoked.txt of the directory in which `fedlap issuer revoke` "
-                f"ran. Without that file, repeat the revocations, then add {count} to lost_revocation_count "
-                "in its issuer.toml"
+                f"ran. Without that file, repeat the revocations, then set lost_revocation_count = "
+                f"{self._merger.required_loss_count} in its issuer.toml"
             )
         return None
 

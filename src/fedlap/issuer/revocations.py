@@ -22,6 +22,8 @@ from fedlap.security.machines import REPLACEMENT_PREFIX
 # A reply can have megabytes, and a commit can wait for other revocations.
 _TIMEOUT_SECONDS = 30.0
 _SUBJECT_PREFIX = "subject:"
+# The hashes 0, 1, ... stand for the accepted losses in the lists. One device in 2**40 has a hash below this.
+_PLACEHOLDER_LIMIT = 2**24
 
 
 class _Devices(NamedTuple):
@@ -69,6 +71,8 @@ class RevocationMerger:
         self._merged_state: object = None
         self.lost_count: int | None = None
         """Revocations of release 0.5.0 that no copy has. None until every party has answered."""
+        self.required_loss_count = 0
+        """The `accepted_loss_count` with which `lost_count` would be 0."""
 
     async def merge_lists(self) -> None:
         """Exchange the missing devices with every party. Without a change, that is one request to each."""
@@ -80,10 +84,10 @@ class RevocationMerger:
         await self._fetch_lists()
         # While a command still changes the lists, it is about to supply what one of them lacks.
         if self.lost_count is None or state == self._get_state():
-            lost_count, missing_hashes = await asyncio.to_thread(self._compare_lists, *hashes)
+            lost_count, required_count, missing_hashes = await asyncio.to_thread(self._compare_lists, *hashes)
             for client, client_hashes in zip(self._chunks, missing_hashes, strict=True):
                 await self._send_hashes(client, client_hashes)
-            self.lost_count, self._merged_state = lost_count, state
+            self.lost_count, self.required_loss_count, self._merged_state = lost_count, required_count, state
 
     def _get_state(self) -> object:
         return self._registry.counters.revoked_count, [set(chunks) for chunks in self._chunks.values()]
@@ -106,7 +110,8 @@ class RevocationMerger:
                     subjects = (parse_client_hash(x) for x in entries if x.startswith(_SUBJECT_PREFIX))
                     await self._call_registry(self._registry.exclude_from_count, subjects)
                     devices = await asyncio.to_thread(_parse_entries, entries)
-                    hashes = [*devices.named.tolist(), *devices.others.tolist()]
+                    others = devices.others[devices.others >= _PLACEHOLDER_LIMIT]
+                    hashes = [*devices.named.tolist(), *others.tolist()]
                     await self._call_registry(self._registry.revoke_hashes, hashes)
                     chunks[chunk_id] = devices
                 for chunk_id in chunks.keys() - reply.chunk_ids:
@@ -114,8 +119,8 @@ class RevocationMerger:
                 if chunks.keys() >= set(reply.chunk_ids):
                     break
 
-    def _compare_lists(self, own_hashes: Hashes, upgraded_hashes: Hashes) -> tuple[int, list[Hashes]]:
-        """Return the number of lost revocations, and the hashes that each list lacks.
+    def _compare_lists(self, own_hashes: Hashes, upgraded_hashes: Hashes) -> tuple[int, int, list[Hashes]]:
+        """Return `lost_count`, `required_loss_count`, and the hashes that each list lacks.
 
         Only the generation shows how many entries release 0.5.0 has deleted. Only `upgraded_hashes` and the
         lists' entries without a name make up for those, because any other device was revoked later.
@@ -123,12 +128,20 @@ class RevocationMerger:
         lists = [_join_devices(chunks.values()) for chunks in self._chunks.values()]
         union = _join_devices(lists)
         earlier = np.union1d(union.others, upgraded_hashes)
-        lost_count = max(union.generation - len(earlier) - self._accepted_loss_count, 0)
+        required_count = max(union.generation - int(np.count_nonzero(earlier >= _PLACEHOLDER_LIMIT)), 0)
+        accepted_count = min(self._accepted_loss_count, required_count, _PLACEHOLDER_LIMIT)
+        earlier = np.union1d(earlier, np.arange(accepted_count, dtype=np.uint64))
+        lost_count = max(union.generation - len(earlier), 0)
         # Sent as a hash, a later revocation would count as an earlier one.
         later = own_hashes[:0] if lost_count else own_hashes
-        return lost_count, [
-            np.setdiff1d(np.union1d(earlier, np.setdiff1d(later, item.named)), item.others) for item in lists
-        ]
+        return (
+            lost_count,
+            required_count,
+            [
+                np.setdiff1d(np.union1d(earlier, np.setdiff1d(later, item.named)), item.others)
+                for item in lists
+            ],
+        )
 
     async def _send_hashes(self, client: LeaderClient, hashes: Hashes) -> None:
         for start in range(0, len(hashes), api.MAX_BATCH_LENGTH):
