@@ -27,7 +27,6 @@ from tests.revocations.test_list import SERVERS, run_nodes
 from tests.support.cluster import provision_cluster, wait_until
 
 CAP = 20
-XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count is too high")
 
 
 def open_registry(directory):
@@ -116,7 +115,7 @@ async def test_profile_that_is_issued_after_the_deployment_counts_once(fleet, ca
 @pytest.mark.parametrize(
     "is_count_reported",
     [
-        pytest.param(True, marks=XFAIL),
+        True,
         pytest.param(
             False,
             marks=pytest.mark.xfail(
@@ -204,7 +203,6 @@ async def test_revoked_profile_leaves_the_count(fleet, entry):
     assert count_enrolments(fleet.directory / "key-holders") == 1
 
 
-@XFAIL
 @pytest.mark.parametrize("directory_name", [".", "key-holders"])
 async def test_issuer_set_records_the_device_revocations_that_release_0_5_0_skipped(
     fleet, monkeypatch, directory_name

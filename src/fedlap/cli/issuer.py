@@ -6,7 +6,12 @@ from typing import Annotated, Any
 
 import typer
 
-from fedlap.cli.options import DEFAULT_CLUSTER_DIRECTORY, JsonOption
+from fedlap.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    JsonOption,
+    record_leader_revocations,
+    send_enrolled_count,
+)
 from fedlap.protocol.wording import format_count
 
 app = typer.Typer(help="Let attested devices enrol themselves.", no_args_is_help=True)
@@ -83,7 +88,11 @@ def configure_issuer(
     """Change the given settings, and renew the issuer's certificate and its list of profiles."""
     from fedlap.operations.enrolment import issuers
 
+    if registry_directory := issuers.find_profile_registry(directory):
+        record_leader_revocations(registry_directory)
     issuers.configure_issuer(directory, **_collect_settings(max_devices, max_devices_per_hour, hours, url))
+    if registry_directory:
+        send_enrolled_count(registry_directory)
     typer.echo(_REDEPLOY_INSTRUCTION + " Devices need a new bootstrap file." * bool(url))
 
 

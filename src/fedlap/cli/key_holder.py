@@ -19,6 +19,7 @@ from fedlap.cli.options import (
     RevokedDevicesOption,
     RotationStepArgument,
     list_revocation_entries,
+    record_leader_revocations,
     report_replaced_operator,
     run_operator_call,
     send_enrolled_count,
@@ -55,20 +56,7 @@ DirectoryOption = Annotated[
 
 def _synchronise_registry(directory: Path) -> None:
     """Record the leader's revocations in `directory`, and send it the resulting enrolled count."""
-    import asyncio
-
-    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
-    from fedlap.operations.enrolment.enrolment_report import record_missing_revocations
-    from fedlap.protocol.errors import FedlapError
-
-    try:
-        asyncio.run(record_missing_revocations(directory, directory / OPERATOR_PROFILE_NAME))
-    except (FedlapError, OSError) as error:
-        typer.echo(
-            f"{directory} may lack revocations that the key holders have: {str(error) or 'timeout'}. "
-            "`fedlap key-holder status` records them.",
-            err=True,
-        )
+    record_leader_revocations(directory)
     send_enrolled_count(directory)
 
 

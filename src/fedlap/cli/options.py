@@ -127,6 +127,24 @@ def report_replaced_operator(profile_path: Path, subject: str) -> None:
     )
 
 
+def record_leader_revocations(directory: Path) -> None:
+    """Record the revocations that only the key holders of `directory` have, or warn."""
+    import asyncio
+
+    from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME
+    from fedlap.operations.enrolment.enrolment_report import record_missing_revocations
+    from fedlap.protocol.errors import FedlapError
+
+    try:
+        asyncio.run(record_missing_revocations(directory, directory / OPERATOR_PROFILE_NAME))
+    except (FedlapError, OSError) as error:
+        typer.echo(
+            f"{directory} may lack revocations that the key holders have: {str(error) or 'timeout'}. "
+            "`fedlap key-holder status` records them.",
+            err=True,
+        )
+
+
 def send_enrolled_count(directory: Path) -> None:
     """Tell the key holders of `directory`, if it exists, how many clients they have enrolled."""
     from fedlap.operations.cluster import provisioning

@@ -91,6 +91,7 @@ class Counters(msgspec.Struct):
     lost_count: int = 0
     """The part of `device_count` that has no row."""
     revoked_count: int = 0
+    profile_record_count: int = 0
     rate_debt: float = 0.0
     """The recent new devices, as release 0.5.0 stored them."""
     recent_counts: tuple[tuple[float, int], ...] = ()
@@ -220,7 +221,8 @@ class DeviceRegistry:
             _COUNT_PROFILES.format(condition="hash = ?"),
             self._connection.executemany,
         )
-        with self._open_transaction():
+        with self._open_transaction() as counters:
+            counters.profile_record_count += len(rows)
             execute_many(count_profile, ((-1, key) for key, _ in rows))
             for table in ("profiles", "changed_profiles_v2"):
                 execute_many(f"REPLACE INTO {table} VALUES (?, ?)", rows)

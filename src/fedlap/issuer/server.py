@@ -188,6 +188,7 @@ class Issuer:
             settings.lifetime_seconds,
             self._list_problems(),
             unknown_count,
+            self._registry.counters.profile_record_count,
         )
 
     def _list_problems(self) -> tuple[str, ...]:

@@ -85,6 +85,8 @@ class IssuerStatus(msgspec.Struct, frozen=True):
     problems: tuple[str, ...]
     unknown_count: int = 0
     """After a revocation: how many of its devices have no enrolment on the issuer's disk."""
+    profile_record_count: int = 0
+    """The records of all ChangedProfiles that the issuer's disk has received."""
 
 
 class RevokedDevices(Message, frozen=True):

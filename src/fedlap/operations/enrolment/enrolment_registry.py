@@ -25,12 +25,13 @@ _TABLES = (
     "credentials_v1 (client_id TEXT, token_id TEXT, expiry REAL, PRIMARY KEY (client_id, token_id))",
     "revocations_v1 (entry TEXT PRIMARY KEY)",
     "recorded_chunks_v2 (id TEXT PRIMARY KEY)",
+    "issuer_receipt_v3 (id INTEGER PRIMARY KEY, record_count INTEGER)",  # See get_received_count.
     "unsent_expiries_v2 (id TEXT PRIMARY KEY, expiry REAL)",  # The changes that an issuer has not received.
     # These two summarise the others, so that a change costs nothing that grows with the fleet.
     "expiry_counts_v2 (expiry REAL PRIMARY KEY, client_count INTEGER)",
     "row_counts_v2 (kind TEXT PRIMARY KEY, row_count INTEGER)",
 )
-_SCHEMA_VERSION = 2
+_SCHEMA_VERSION = 3
 # The last expiry is NULL for a client from before release 0.4.0, which recorded no credentials.
 _LAST_EXPIRY = f"""
     CASE WHEN 'subject:' || id IN revocations_v1 OR 'device:' || id IN revocations_v1
@@ -46,6 +47,10 @@ _COUNT_EXPIRIES = f"""
         SELECT {_LAST_EXPIRY} AS last_expiry FROM {{source}} WHERE id || '' IN clients_v1
     ) WHERE last_expiry IS NOT NULL GROUP BY last_expiry
     ON CONFLICT (expiry) DO UPDATE SET client_count = client_count + excluded.client_count
+"""
+_QUEUE_EXPIRIES = f"""
+    REPLACE INTO unsent_expiries_v2 SELECT id, ifnull({_LAST_EXPIRY}, ?) FROM {{source}}
+    WHERE id || '' IN clients_v1
 """
 _COUNTED_ROWS = {
     "client": "clients_v1",
@@ -94,6 +99,7 @@ def _migrate_registry(connection: sqlite3.Connection) -> None:
         connection.execute(_COUNT_EXPIRIES.format(source="clients_v1"), (1,))
         for kind, source in _COUNTED_ROWS.items():
             connection.execute(f"REPLACE INTO row_counts_v2 SELECT ?, count(*) FROM {source}", (kind,))
+        connection.execute("DELETE FROM recorded_chunks_v2")  # Release 0.5.0 omitted their device entries.
         connection.execute(f"PRAGMA user_version = {_SCHEMA_VERSION}")
 
 
@@ -131,8 +137,29 @@ def list_unsent_expiries(directory: Path, limit: int) -> list[tuple[str, float]]
         return connection.execute("SELECT * FROM unsent_expiries_v2 LIMIT ?", (limit,)).fetchall()
 
 
-def record_sent_expiries(directory: Path, expiries: Iterable[tuple[str, float]]) -> None:
+def get_received_count(directory: Path) -> int:
+    """Return the highest IssuerStatus.profile_record_count of the issuer's current disk."""
+    return sum(map(int, _select_values(directory, "SELECT record_count FROM issuer_receipt_v3")))
+
+
+def record_sent_expiries(
+    directory: Path, expiries: Collection[tuple[str, float]], previous_count: int, received_count: int
+) -> None:
+    """`previous_count` is get_received_count from before the request, and `received_count` is the reply's.
+
+    If they show a lost or old disk, every other client becomes unsent.
+    """
+    if not expiries and received_count == previous_count:
+        return
     with _open_registry(directory) as connection, connection:
+        if received_count < previous_count + len(expiries):
+            connection.execute(_QUEUE_EXPIRIES.format(source="clients_v1"), (math.inf,))
+            connection.execute("DELETE FROM issuer_receipt_v3")
+        connection.execute(
+            "INSERT INTO issuer_receipt_v3 VALUES (1, ?) "
+            "ON CONFLICT (id) DO UPDATE SET record_count = max(record_count, excluded.record_count)",
+            (received_count,),
+        )
         connection.executemany("DELETE FROM unsent_expiries_v2 WHERE id = ? AND expiry = ?", expiries)
 
 
@@ -174,11 +201,7 @@ def _change_registry(
         connection.execute(_COUNT_EXPIRIES.format(source="changed"), (-1,))
         yield connection
         connection.execute(_COUNT_EXPIRIES.format(source="changed"), (1,))
-        connection.execute(
-            f"REPLACE INTO unsent_expiries_v2 SELECT id, ifnull({_LAST_EXPIRY}, ?) FROM changed "
-            "WHERE id || '' IN clients_v1",
-            (math.inf,),
-        )
+        connection.execute(_QUEUE_EXPIRIES.format(source="changed"), (math.inf,))
         connection.execute("DELETE FROM expiry_counts_v2 WHERE client_count = 0")
         enrolled = _summarise_registry(connection)
         if not enrolled.count:  # A revocation may have replaced a lost registry with an empty one.

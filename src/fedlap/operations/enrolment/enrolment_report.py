@@ -1,12 +1,14 @@
 """Sends the enrolment registry's changes to running key holders and their issuer, and records revocations."""
 
 import asyncio
+import contextlib
 import logging
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fedlap.issuer.profiles import encode_profiles
 from fedlap.operations.enrolment.enrolment_registry import (
+    get_received_count,
     list_recorded_chunk_ids,
     list_unsent_expiries,
     load_enrolments,
@@ -48,13 +50,19 @@ def send_enrolments(directory: Path, profile_path: Path) -> bool:
 def send_changed_profiles(directory: Path, issuer_directory: Path, authority: Authority) -> None:
     """Tell the issuer which clients the key holders of `directory` count. An event loop may be running."""
 
+    async def send_batch(expiries: list[tuple[str, float]]) -> None:
+        previous_count, message = get_received_count(directory), ChangedProfiles(encode_profiles(expiries))
+        status = await call_issuer(
+            issuer_directory, authority, "POST", PROFILES_PATH, message, ADVISORY_TIMEOUT_SECONDS
+        )
+        record_sent_expiries(directory, expiries, previous_count, status.profile_record_count)
+
     async def send_batches() -> None:
+        if get_received_count(directory) and not list_unsent_expiries(directory, 1):
+            with contextlib.suppress(FedlapError):  # The next command checks again.
+                await send_batch([])  # The reply shows whether the issuer has lost earlier batches.
         while expiries := list_unsent_expiries(directory, MAX_BATCH_LENGTH):
-            message = ChangedProfiles(encode_profiles(expiries))
-            await call_issuer(
-                issuer_directory, authority, "POST", PROFILES_PATH, message, ADVISORY_TIMEOUT_SECONDS
-            )
-            record_sent_expiries(directory, expiries)
+            await send_batch(expiries)
 
     try:
         with ThreadPoolExecutor(1) as executor:

@@ -17,6 +17,7 @@ from fedlap.operations.cluster import provisioning
 from fedlap.operations.cluster.addresses import choose_listen_host
 from fedlap.operations.cluster.host_names import normalise_url, parse_address
 from fedlap.operations.enrolment.client_lists import validate_device_name
+from fedlap.operations.enrolment.enrolment_registry import load_enrolments
 from fedlap.operations.enrolment.issuer_files import build_issuer_bundle, call_issuer, validate_issuer_files
 from fedlap.operations.operator_client import open_operator_client
 from fedlap.protocol import issuer_messages as api
@@ -41,6 +42,13 @@ def find_issuer_directory(directory: Path) -> Path:
     if (path := provisioning.find_issuer(directory)) is None:
         raise NotFoundError(f"{directory} has no issuer; create one with `fedlap issuer init`")
     return path
+
+
+def find_profile_registry(directory: Path) -> Path | None:
+    """Return the directory of the issuer's key holders, if they have enrolled any client by a profile."""
+    find_issuer_directory(directory)
+    holders = provisioning.load_parties(provisioning.get_issuer_owner(directory)).get("credential")
+    return holders.directory if holders and load_enrolments(holders.directory).count else None
 
 
 @provisioning.serialise_changes
