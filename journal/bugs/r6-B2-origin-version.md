@@ -17,3 +17,15 @@ Resolving the version at the start was rejected. The descriptor and manifest 0 f
 **Original scripts.** The first and third pass. The second exits with 2, because its first submission is now refused. A copy that names `JOB@1` while the origin runs, and omits the version once it has ended, passes.
 
 **Cost.** A program that queues `--from` a running job must wait for it, or name a version. `JobStatus` has the new field `origin`.
+
+## Continuations that 0.5.0 queued
+
+A model tester found that they still started from the early version after the upgrade (`upgrade_starts_queued_continuation_early`).
+
+The stored job cannot show whether its user wrote `@VERSION`: the command line of 0.5.0 sent the same request for both. Commit times do not settle it either, because the origin could commit between the command's lookup and the submission.
+The descriptor cannot change, and a cancellation would harm an explicit version. So a job that 0.5.0 queued behind its origin leaves the queue paused, with the reason `unconfirmed_origin`, unless it starts from the origin's last version.
+A continuation of such a job's version 0 pauses too. `cluster status` reports it. `job resume` confirms the version, and a new `--from JOB` takes the last one.
+
+**Tests.** `tests/upgrade/test_queued_continuations.py`. The archive of `test_release_0_5_0.py` has such a job, so that test now asserts the pause and resumes it. The script passes.
+
+**Cost.** An explicit early version that 0.5.0 queued needs one `job resume`. The record has one more field.

@@ -11,7 +11,12 @@ for the default `fleet_size` and for `new_count`. Leaving those devices out of t
 
 At first the issuer learnt of later profiles only from a deployment. Now the registry also lists each client whose expiry has changed, until a command that reports the count has sent it to the issuer, which stores it.
 A silent issuer causes a warning, and `key-holder status` sends the rest.
-**Still open:** an issuer that loses its disk has only the deployed list again, until `issuer set`. An expected failure shows it.
+
+An issuer with a lost or old disk had only the deployed list again, until a new deployment. Now it counts the records that it has received, and the registry keeps that count.
+A lower one makes the registry send every client again, in any command that reports the count: `key-holder status`, an enrolment or a revocation. That costs one more request in a command without changes.
+
+**Still open:** until such a command, those devices count twice. An expected failure shows it. No server has the later profiles' ids, because the key holders store only counts.
+Keeping the recorded overlap as a floor was rejected: it cannot tell which of those profiles expire or are revoked, nor cover a device that first enrols after the loss. A full fix needs the profiles' hashes in the key holders' replicated record, and in `key-holder merge`.
 
 The registry also ignored `device:#HASH`, the form in which 0.5.0's issuer holds revocations. It now hashes its ids if it has such an entry.
 

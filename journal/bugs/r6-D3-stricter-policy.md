@@ -12,3 +12,6 @@
 **Tests.** `tests/coordinator/test_masked_rounds.py`, `tests/operations/test_demo_policy.py` and `tests/coordinator/test_budget_periods.py`.
 
 **Cost.** One request to the key holders per running plain job, every few seconds. The job never waits for the answer, so it runs on while they are unreachable, and for one request after a resumption.
+
+`leads/eligibility_raises_default_delta` once timed out in `key-holder enrol` on a busy machine, and passed when it was rerun. Enrolment has not regressed: in two alternating runs,
+20,000 clients took 12.6 and 15.1 s of CPU time with 0.5.0, and 13.6 s both times with this release.
