@@ -15,7 +15,10 @@ After 10 to 20 s it therefore copies the leader's record under a lease, as a del
 So a replica that stores less than the jobs add stays behind, as `replica_behind` says, and after another failure commits wait until it has caught up.
 
 **Failed attempt.** A lease in the first pass postponed deletions after every start, and two tests of `tests/deterministic/test_sites.py` failed with it: the loss of the leader's site with `hang_fsync-5`,
-and the probe of slow aggregators with seed 2. No replica recovers slowly in them, so a shifted schedule is the likely cause. Seed 4 then exceeded its limit by 2% (32.7 s) while an idle timer of the readmission ran on every replica. Why they fail on those schedules was not examined.
+and the probe of slow aggregators with seed 2. No replica recovers slowly in them, so a shifted schedule is the likely cause. Seed 4 then exceeded its limit by 2% (32.7 s) while an idle timer of the readmission ran on every replica.
+
+Those tests are close to their limits: in 16 runs with seeds 0 to 7, the longest period was 26.5 to 30.2 s, against 32 s, and every update counted. On the failing schedule of seed 2 (commit d21848b5), two aggregators were evicted
+before their first answer, and the round closed with 8 of 12 updates, before their clients had sent them again. That costs work, and changes no answer. Restarting the wait at that eviction delayed the commit by 1.9 s and gained no update, so it was not kept.
 
 **Open.** Key holders grant no lease, because their blobs hold mask seeds, whose deletion must not wait for a slow disk. `test_slow_key_holder_recovers` is expected to fail. A peer that is short of space behaves likewise.
 
