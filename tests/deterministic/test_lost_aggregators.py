@@ -1,16 +1,23 @@
 """An aggregator that the leader has lost neither keeps its updates nor can compute another."""
 
 import asyncio
+import dataclasses
+import errno
+import os
 
+import aiohttp
 import pytest
 
 from fedlap.aggregator.state import AggregatorState
 from fedlap.coordinator.commit import sealer
+from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.log import LogLoader
 from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.transport.http_client import HttpClient
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
+from tests.deterministic.hosts import get_current_host
 
 POLICY = PrivacyPolicy(min_sum_size=3, max_epsilon="inf", allow_plain_updates=True)
 SETTINGS = Settings(rounds=1, client_count=3, clients_per_round=3, policy=POLICY, aggregator_count=2)
@@ -176,3 +183,115 @@ def test_no_version_is_sealed_while_an_aggregator_holds_unreported_updates_of_al
     monkeypatch.setattr(sealer, "assign_contributions", record_counts)
     run_simulation(run_schedule, settings=SETTINGS)
     assert held_counts == [0]
+
+
+@pytest.fixture
+def held_counts(states, monkeypatch):
+    """Return the number of updates that aggregator-1 held at each selection."""
+    held_counts, assign_contributions = [], sealer.assign_contributions
+
+    def record_counts(selection, replies):
+        held_counts.append(count_updates(states["aggregator-1"]))
+        return assign_contributions(selection, replies)
+
+    monkeypatch.setattr(sealer, "assign_contributions", record_counts)
+    return held_counts
+
+
+@pytest.mark.parametrize(
+    "error_name",
+    [
+        "EHOSTUNREACH",
+        "ENETUNREACH",
+        "ECONNRESET",
+        pytest.param(
+            "ECONNREFUSED",
+            marks=pytest.mark.xfail(
+                strict=True, raises=ExposedUpdateError, reason="a rejecting firewall looks like a closed port"
+            ),
+        ),
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="any connection error deletes the holding")
+def test_no_version_is_sealed_while_connections_to_a_running_holder_fail(
+    held_counts, states, monkeypatch, error_name
+):
+    async def run_schedule(cluster):
+        holder, connect = await hold_two_updates(cluster, states), cluster.network.connect
+
+        async def reject_connection(protocol, host_name, port):
+            if host_name != holder.name:
+                return await connect(protocol, host_name, port)
+            await asyncio.sleep(0.001)
+            raise aiohttp.ClientOSError(number := getattr(errno, error_name), os.strerror(number))
+
+        monkeypatch.setattr(cluster.network, "connect", reject_connection)
+        async with faults.cut_outgoing(cluster, holder), faults.reset_connections(cluster, holder):
+            await cluster.wait_for_version(1, 150)
+
+    assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+    if held_counts != [0]:
+        raise ExposedUpdateError(f"held_counts is {held_counts}")
+
+
+@pytest.mark.xfail(strict=True, reason="every request renews the retention")
+def test_no_version_is_sealed_while_a_holder_gets_requests_whose_replies_are_lost(
+    held_counts, states, monkeypatch
+):
+    request_json, lost_replies = HttpClient.request_json, []
+
+    async def lose_reply(client, method, url, message=None, *arguments, **options):
+        reply = await request_json(client, method, url, message, *arguments, **options)
+        if isinstance(message, ExchangeRequest) and "aggregator-1" in url:
+            lost_replies.append(reply)
+            await asyncio.sleep(options["timeout_seconds"])
+            raise UnavailableError(f"the reply of {url} is lost") from TimeoutError()
+        return reply
+
+    async def run_schedule(cluster):
+        holder = await hold_two_updates(cluster, states)
+        monkeypatch.setattr(HttpClient, "request_json", lose_reply)
+        async with faults.cut_outgoing(cluster, holder), faults.cut_from_clients(cluster, holder):
+            await cluster.wait_for_version(1, 150)
+
+    assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+    assert lost_replies
+    assert held_counts == [0]
+
+
+@pytest.mark.parametrize("is_hung", [False, True], ids=["fails", "hangs"])
+@pytest.mark.parametrize("log_name", ["ended_job_ids", "manifest_digests"])
+@pytest.mark.xfail(strict=True, reason="only a loaded view closes a round")
+def test_aggregator_deletes_the_updates_of_a_closed_round_although_it_cannot_load_the_view(
+    states, monkeypatch, log_name, is_hung
+):
+    load_log, apply_view = LogLoader.load_log, AggregatorState.apply_view
+    unreadable_logs, failed_logs = [], []
+
+    async def record_logs(state, view):
+        if (job := view.jobs.get("job")) and job.open_rounds and 1 not in job.open_rounds:
+            unreadable_logs.append(
+                view.ended_job_ids if log_name == "ended_job_ids" else job.manifest_digests
+            )
+        await apply_view(state, view)
+
+    async def fail_load(loader, reference, *arguments):
+        if get_current_host().name == "aggregator-1" and reference in unreadable_logs:
+            failed_logs.append(reference)
+            await asyncio.sleep(1000 * is_hung)
+            raise UnavailableError(f"no coordinator serves a segment of {log_name}")
+        return await load_log(loader, reference, *arguments)
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        async with faults.cut(cluster, cluster.list_hosts("client"), cluster.list_hosts("aggregator")[1:]):
+            assert await cluster.wait_until(lambda: count_updates(states["aggregator-1"]), 60)
+            open_round = states["aggregator-1"].get_round("job", 1)
+            assert open_round.uploads
+            assert await cluster.wait_until(lambda: failed_logs, 60)
+            assert not open_round.uploads
+
+    monkeypatch.setattr(AggregatorState, "apply_view", record_logs)
+    monkeypatch.setattr(LogLoader, "load_log", fail_load)
+    settings = dataclasses.replace(SETTINGS, rounds=4)
+    assert not run_simulation(run_schedule, settings=settings).checker.violations
