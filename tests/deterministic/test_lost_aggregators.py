@@ -7,8 +7,10 @@ import os
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from fedlap.aggregator.state import AggregatorState
+from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.commit import sealer
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import LogLoader
@@ -212,7 +214,6 @@ def held_counts(states, monkeypatch):
         ),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="any connection error deletes the holding")
 def test_no_version_is_sealed_while_connections_to_a_running_holder_fail(
     held_counts, states, monkeypatch, error_name
 ):
@@ -234,7 +235,24 @@ def test_no_version_is_sealed_while_connections_to_a_running_holder_fail(
         raise ExposedUpdateError(f"held_counts is {held_counts}")
 
 
-@pytest.mark.xfail(strict=True, reason="every request renews the retention")
+def test_no_version_is_sealed_while_the_leader_has_only_a_registration_of_the_holders_previous_incarnation(
+    held_counts, states, monkeypatch
+):
+    register_aggregator = AggregatorRegistry.register_aggregator
+
+    def register_previous_incarnation(registry, registration):
+        address = replace(registration.address, incarnation="0" * 16)
+        register_aggregator(registry, replace(registration, address=address))
+
+    async def run_schedule(cluster):
+        async with faults.isolate(cluster, await hold_two_updates(cluster, states)):
+            await cluster.wait_for_version(1, 150)
+
+    monkeypatch.setattr(AggregatorRegistry, "register_aggregator", register_previous_incarnation)
+    assert not run_simulation(run_schedule, settings=SETTINGS).checker.violations
+    assert held_counts == [0]
+
+
 def test_no_version_is_sealed_while_a_holder_gets_requests_whose_replies_are_lost(
     held_counts, states, monkeypatch
 ):
@@ -261,7 +279,6 @@ def test_no_version_is_sealed_while_a_holder_gets_requests_whose_replies_are_los
 
 @pytest.mark.parametrize("is_hung", [False, True], ids=["fails", "hangs"])
 @pytest.mark.parametrize("log_name", ["ended_job_ids", "manifest_digests"])
-@pytest.mark.xfail(strict=True, reason="only a loaded view closes a round")
 def test_aggregator_deletes_the_updates_of_a_closed_round_although_it_cannot_load_the_view(
     states, monkeypatch, log_name, is_hung
 ):

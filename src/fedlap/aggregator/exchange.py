@@ -43,7 +43,7 @@ class ExchangeService:
         self._check_ins = check_ins
         self._coordinators = coordinators
         self._highest = (0, 0)
-        self._received_at = time.monotonic()
+        self._deletion_time = time.monotonic() + MAX_LEADERLESS_SECONDS
         self._held_updates: tuple[HeldUpdates, ...] = ()
         self._lock = asyncio.Lock()
         self._lineage_changed = asyncio.Event()
@@ -59,10 +59,13 @@ class ExchangeService:
     async def delete_unclaimed_updates(self) -> None:
         """Only a leader's view closes a round, and no update may outlive its round."""
         while True:
-            await asyncio.sleep(max(self._received_at + MAX_LEADERLESS_SECONDS - time.monotonic(), 1.0))
-            if time.monotonic() >= self._received_at + MAX_LEADERLESS_SECONDS:
-                for open_round in self._state.list_rounds():
-                    open_round.drop_uploads(list(open_round.uploads.values()))
+            await asyncio.sleep(max(self._deletion_time - time.monotonic(), 1.0))
+            self._delete_expired_updates()
+
+    def _delete_expired_updates(self) -> None:
+        if time.monotonic() >= self._deletion_time:
+            for open_round in self._state.list_rounds():
+                open_round.drop_uploads(list(open_round.uploads.values()))
 
     async def _handle_address_notice(self, request: web.Request) -> web.Response:
         notice = await read_message(request, AddressNotice)
@@ -79,7 +82,12 @@ class ExchangeService:
         async with self._lock:
             if (position := (message.epoch, message.number)) <= self._highest:
                 raise FencedError(f"request {position} does not follow request {self._highest}")
-            self._highest, self._received_at = position, received_at
+            self._highest = position
+            # A leader that has lost this aggregator sets needs_fleet_snapshot until it gets a reply. Its
+            # retention of the holding expires meanwhile, so those requests must not postpone the deletion.
+            if not message.needs_fleet_snapshot:
+                self._delete_expired_updates()  # After a process pause, this request can precede the timer.
+                self._deletion_time = received_at + MAX_LEADERLESS_SECONDS
             if message.held_updates is not None:
                 self._held_updates = message.held_updates
             if message.view is not None:

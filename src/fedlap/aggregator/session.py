@@ -64,6 +64,9 @@ class JobSession:
         self._target: tuple[JobView, bool] | None = None
         self._loaded_target: tuple[JobView, bool] | None = None
         self._load_task: asyncio.Task[None] | None = None
+        self._loaded_rounds: tuple[int, ...] = ()
+        self._listed_rounds: tuple[int, ...] = ()
+        """The open_rounds of the latest view, loaded or not. A round is open while both tuples have it."""
         self._round_tasks: dict[int, asyncio.Task[None]] = {}
 
     @property
@@ -77,8 +80,14 @@ class JobSession:
         """Return the latest open round with a complete or incomplete upload, or 0."""
         return max((number for number, open_round in self.rounds.items() if open_round.uploads), default=0)
 
+    def restrict_rounds(self, open_rounds: tuple[int, ...]) -> None:
+        """Close all other rounds, which deletes their updates. This needs no load."""
+        self._listed_rounds = open_rounds
+        self._update_rounds(self._loaded_rounds)
+
     def follow_view(self, view: JobView, has_ended: bool) -> bool:
         """Load `view` in the background until that succeeds. Return False if it is the known one."""
+        self.restrict_rounds(view.open_rounds)
         if self._target == (view, has_ended):
             return False
         self._target = view, has_ended
@@ -125,20 +134,21 @@ class JobSession:
             self._update_rounds(())
         self.catalog, catalog.is_complete, catalog.is_restored = catalog, has_ended, view.is_restored
         self._update_rounds(view.open_rounds)
-        self.fence.observe_rounds(self.rounds)
 
-    def _update_rounds(self, open_rounds: tuple[int, ...]) -> None:
-        context, catalog = self._context, self.catalog
-        for number in self.rounds.keys() - set(open_rounds):
+    def _update_rounds(self, loaded_rounds: tuple[int, ...]) -> None:
+        context, catalog, self._loaded_rounds = self._context, self.catalog, loaded_rounds
+        open_rounds = set(loaded_rounds).intersection(self._listed_rounds)
+        for number in self.rounds.keys() - open_rounds:
             self._round_tasks.pop(number).cancel()
             self.rounds.pop(number).close()
             self.storage_problem, self.quota.queued_at = None, time.monotonic()
-        for number in set(open_rounds) - self.rounds.keys():
+        for number in open_rounds - self.rounds.keys():
             assert catalog is not None
             open_round = self.rounds[number] = OpenRound(
                 catalog.chain, number, self.quota, context.executor, context.key_holders.sample_key
             )
             self._round_tasks[number] = context.start_task(self._run_round(open_round))
+        self.fence.observe_rounds(self.rounds)
 
     async def _run_round(self, open_round: OpenRound) -> None:
         await run_until_first_exit(

@@ -153,17 +153,12 @@ class AggregatorState:
 
         The loads outlive this call, because the leader abandons an exchange after a timeout.
         """
+        self._close_omitted_rounds(view)
         if self._log_task is not None:
             await asyncio.gather(asyncio.shield(self._log_task), return_exceptions=True)
         self._log_task = asyncio.create_task(self._logs.load_log(view.ended_job_ids, str))
         self._ended_job_ids.follow_log(await asyncio.shield(self._log_task))
-        removed_ids, self._viewed_job_ids = self._viewed_job_ids - view.jobs.keys(), set(view.jobs)
-        for job_id in sorted(removed_ids):
-            self._lookup_times.pop(job_id, None)
-            if (catalog := self.get_catalog(job_id)) and catalog.is_complete:
-                self.request_lookup(job_id)  # Its clients may still download the final version.
-            else:
-                self._close_session(job_id)
+        self._viewed_job_ids = set(view.jobs)
         changed_sessions = []
         for job_id, job in view.jobs.items():
             session = self._open_session(job_id)
@@ -217,6 +212,19 @@ class AggregatorState:
             self._close_session(job_id)
         for task in filter(None, (*self._tasks, self._log_task)):
             task.cancel()
+
+    def _close_omitted_rounds(self, view: ClusterView) -> None:
+        """Close the jobs and rounds that `view` omits. It precedes every load, which can fail or hang."""
+        removed_ids = self._viewed_job_ids - view.jobs.keys()
+        self._viewed_job_ids -= removed_ids
+        for job_id in sorted(removed_ids):
+            self._lookup_times.pop(job_id, None)
+            if (catalog := self.get_catalog(job_id)) and catalog.is_complete:
+                self.request_lookup(job_id)  # Its clients may still download the final version.
+            else:
+                self._close_session(job_id)
+        for job_id in sorted(self._viewed_job_ids):
+            self.sessions[job_id].restrict_rounds(view.jobs[job_id].open_rounds)
 
     async def _look_up_job(self, job_id: str) -> None:
         try:

@@ -104,6 +104,8 @@ class UploadService:
                 reply = self._create_unconfirmed_reply(open_round, ticket)
             if state.get_round(ticket.job_id, ticket.round) is open_round:
                 return reply
+            # A round closes before the load of the manifest that has its outcome.
+            await state.changed.wait_until(lambda: self._find_catalog(ticket), VIEW_WAIT_SECONDS)
         return UploadReply(
             await self._classify_late(request, catalog, ticket, digest, was_stale),
             state.get_incarnation(ticket.job_id),

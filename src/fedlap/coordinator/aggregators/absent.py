@@ -55,12 +55,9 @@ class AbsentHoldings:
         """By node id. A restart deletes the updates, and so does MAX_LEADERLESS_SECONDS without a leader."""
         return {
             node_id: set(client_ids)
-            for node_id, (incarnation, arrivals, recorded_at) in self._holdings.items()
-            if (client_ids := arrivals.get((job_id, round_number)))
-            and time.monotonic() < recorded_at + _RETENTION_SECONDS
-            and (
-                (address := self._registry.get_address(node_id)) is None or address.incarnation == incarnation
-            )
+            for node_id, holding in self._holdings.items()
+            if (client_ids := holding.arrivals.get((job_id, round_number)))
+            and not self._is_deleted(node_id, holding)
         }
 
     def request_restarts(self, job_id: str, round_number: int) -> None:
@@ -70,3 +67,10 @@ class AbsentHoldings:
 
     def must_restart(self, address: AggregatorAddress) -> bool:
         return self._ended_incarnations.get(address.node_id) == address.incarnation
+
+    def _is_deleted(self, node_id: str, holding: _Holding) -> bool:
+        """A registration from before `holding.recorded_at` can be that of an earlier incarnation."""
+        age_seconds = time.monotonic() - holding.recorded_at
+        address = self._registry.get_address(node_id, age_seconds)
+        has_restarted = address is not None and address.incarnation != holding.incarnation
+        return has_restarted or age_seconds >= _RETENTION_SECONDS

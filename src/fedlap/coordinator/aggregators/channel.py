@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import errno
 import itertools
 import time
 
@@ -150,7 +151,9 @@ class AggregatorChannels:
                 slow_timeout.record_duration(time.monotonic() - start_time if is_slow else 0.0)
                 if is_aggregator_lost(failure_count, is_timeout, has_other_answered):
                     pool.drop_aggregator(node_id, error)
-                    if not (is_timeout or pool.registry.may_be_running(node_id)):
+                    # Any other error can come from a running process, or from the route to it.
+                    is_port_closed = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
+                    if is_port_closed and not pool.registry.may_be_running(node_id):
                         pool.absent.forget_aggregator(node_id)  # Its files ended with its process.
                     self._sessions[node_id] = _Session(has_failed=True)
                     await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
