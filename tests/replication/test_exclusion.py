@@ -91,6 +91,42 @@ def test_survivors_restart_on_any_disk_and_the_dead_replicas_return(seed):
     assert not run_in_virtual_time(restart_survivors(seed))
 
 
+async def restart_all_members(seed, replica_count, dead_count, kind):
+    """Damage as many members' disks as are tolerated while all are down, and again during their recovery."""
+    cluster = Cluster(seed, replica_count)
+    injector, random, machines = FaultInjector(cluster), cluster.random, list(cluster.machines.values())
+    assert await wait_for_healing(cluster)
+    for machine in machines:
+        machine.snapshots.append(machine.image.copy())
+    random.shuffle(machines)
+    dead_machines, members = machines[:dead_count], machines[dead_count:]
+    for machine in dead_machines:
+        machine.process.kill()
+    await wait_for_stage(members, 2)
+    assert await wait_for_commits(cluster)
+    for machine in members:
+        machine.process.kill()
+    for machine in members[: cluster.tolerated_count]:
+        injector._damage_disk(kind, machine)
+    for machine in members:
+        machine.start_process()
+    await asyncio.sleep(random.expovariate(20.0))
+    replace_disk(members[-1], members[-1].image)
+    assert await wait_for_commits(cluster)
+    cluster.check_disks()
+    for machine in dead_machines:
+        machine.start_process()
+    return await finish_schedule(cluster)
+
+
+@pytest.mark.parametrize("kind", ["wipe_disk", "restore_old_disk", "corrupt_record"])
+@pytest.mark.parametrize(("replica_count", "dead_count"), [(3, 1), (5, 1), (5, 2)])
+@pytest.mark.xfail(strict=True, reason="every member's own disk needs the final stage")
+def test_all_members_restart_together_with_damaged_disks(replica_count, dead_count, kind):
+    for seed in range(2):
+        assert not run_in_virtual_time(restart_all_members(seed, replica_count, dead_count, kind))
+
+
 @pytest.mark.parametrize("is_silent", [False, True])
 @pytest.mark.parametrize("leader_fate", ["dies", "stops", "stays"])
 @pytest.mark.parametrize("replica_count", [3, 5])
