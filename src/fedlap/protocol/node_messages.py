@@ -23,7 +23,7 @@ EXCHANGE_PATH = "/node/v1/exchange"  # Served by aggregators: POST ExchangeReque
 
 
 MAX_LEADERLESS_SECONDS = 100.0
-"""After this time without an exchange an aggregator deletes its updates, whose round may have closed."""
+"""After this time without a leader that gets its replies, an aggregator deletes its updates."""
 
 
 class Registration(Message, frozen=True):
@@ -165,6 +165,7 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     is_takeover: bool = False
     """Report the clients that a former leader invited."""
     needs_fleet_snapshot: bool = False
+    """The leader has had no reply since its election, or since it lost this aggregator."""
     invited_ids: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
     """The clients of the previous reply that are invited, of those that awaited a decision."""
     check_in_demand: dict[str, float] = msgspec.field(default_factory=dict)
