@@ -25,7 +25,8 @@ It now kills it 0.1 s after the report, with the same assertions, and passes wit
 
 ## The leader forgot a holding before its deletion
 
-**Found by** a model tester of the core, with `one_way_cut_keeps_updates` and `unreachable_aggregator_holds_all_updates_but_one`. Both pass now.
+**Found by** a model tester of the core, with `one_way_cut_keeps_updates` and `unreachable_aggregator_holds_all_updates_but_one`. The second passes now.
+The first exits with 2, because it requires a spool file after the failed load and finds none. A copy that tracks all files since the partition passes: none of 37 remained.
 
 | Cause | Fix |
 |---|---|
