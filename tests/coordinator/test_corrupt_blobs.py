@@ -5,9 +5,11 @@ from pathlib import Path
 import pytest
 
 from fedlap.codec.grid import add_grid
+from fedlap.coordinator.api.submission import Submission
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.job import JobDescriptor, JobSpec
+from fedlap.replication.service import ReplicationService
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_servers
 from tests.support.cluster import run_cluster, wait_until
@@ -42,6 +44,29 @@ async def test_downloads_and_a_new_grid_use_the_intact_copies(tmp_path):
         make_unreadable(directory / digests[1])
         await submit_tiny_job(cluster.operator, tmp_path / "model", SPEC, "second")
         assert await read_quanta("second") == await read_quanta("first") != ()
+
+
+@pytest.mark.xfail(strict=True, reason="the submission keeps the path from before the repair")
+async def test_submission_accepts_a_blob_whose_repair_restores_its_file_name(tmp_path, monkeypatch):
+    """An unreadable file has another name until its repair."""
+
+    async def relocate_and_store_model(submission, job):
+        store, digest = submission._blobs.store, job.model.block_digests[0]
+        content = store.read_blob(digest)
+
+        async def repair_blob(service, digest):
+            store.write_blob(content)
+
+        monkeypatch.setattr(ReplicationService, "repair_blob", repair_blob)
+        make_unreadable(store.get_path(digest))
+        assert not store.verify_blob(digest) and store.get_path(digest).name != digest
+        await store_model(submission, job)
+
+    store_model = Submission._store_model
+    monkeypatch.setattr(Submission, "_store_model", relocate_and_store_model)
+    async with run_servers(tmp_path) as operator:
+        await submit_tiny_job(operator, tmp_path / "model", SPEC)
+        assert [job.job_id for job in (await operator.list_jobs()).jobs] == ["tiny"]
 
 
 async def test_no_grid_is_computed_from_bytes_that_change_after_their_verification(tmp_path, monkeypatch):
