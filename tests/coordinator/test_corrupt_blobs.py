@@ -46,7 +46,6 @@ async def test_downloads_and_a_new_grid_use_the_intact_copies(tmp_path):
         assert await read_quanta("second") == await read_quanta("first") != ()
 
 
-@pytest.mark.xfail(strict=True, reason="the submission keeps the path from before the repair")
 async def test_submission_accepts_a_blob_whose_repair_restores_its_file_name(tmp_path, monkeypatch):
     """An unreadable file has another name until its repair."""
 

@@ -253,8 +253,7 @@ class Submission:
                     )
                     await blobs.write_blob(bits.data.cast("B"), STAGING_PIN_SECONDS)
         for digest, size_bytes in list_blob_sizes(job.model):
-            path = blobs.store.get_path(digest)
-            if path.exists() or blobs.is_live(digest):
+            if blobs.store.get_path(digest).exists() or blobs.is_live(digest):
                 try:
                     await blobs.ensure_blob(digest)
                 except NotFoundError as error:
@@ -262,6 +261,7 @@ class Submission:
                         raise
                     # The corrupt copy is deleted, so the caller's retry stages the blob again.
                     raise UnavailableError(f"blob {digest} is corrupt, and must be staged again") from error
+            path = blobs.store.get_path(digest)  # A repair can rename the file.
             if not path.exists() or path.stat().st_size != size_bytes:
                 raise InvalidInputError(f"blob {digest} of {size_bytes} bytes is not staged")
 
