@@ -11,13 +11,7 @@ from fedlap.transport.access import PUBLIC
 TIMEOUT_SECONDS = 20.0
 
 
-@pytest.mark.parametrize(
-    "is_cancelled",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="aiohttp swallows the cancellation")),
-    ],
-)
+@pytest.mark.parametrize("is_cancelled", [False, True])
 async def test_cancellation_that_coincides_with_the_timeout_ends_the_task(servers, monkeypatch, is_cancelled):
     async def hold_request(request):
         has_arrived.set()

@@ -201,9 +201,19 @@ class HttpClient:
     @contextlib.asynccontextmanager
     async def request(self, method: str, url: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a successful response with its body unread. `options` go to aiohttp."""
-        session, response = self.session, None
+        session, response, limits = self.session, None, options.pop("timeout", _STREAM_TIMEOUT)
+        # The timer of aiohttp's `total` turns a simultaneous cancellation of the task into a TimeoutError.
+        options["timeout"] = aiohttp.ClientTimeout(
+            connect=limits.connect,
+            sock_connect=limits.sock_connect,
+            sock_read=limits.sock_read,
+            ceil_threshold=limits.ceil_threshold,
+        )
         try:
-            async with session.request(method, url, allow_redirects=False, **options) as response:
+            async with (
+                asyncio.timeout(limits.total),
+                session.request(method, url, allow_redirects=False, **options) as response,
+            ):
                 if (protocol := response.connection and response.connection.protocol) is not None:
                     # aiohttp 3.14 can restart this timer after the body. The next request then fails.
                     response.content.on_eof(lambda: setattr(protocol, "read_timeout", None))
@@ -272,7 +282,7 @@ class HttpClient:
         `read_timeout_seconds` limits each silence of the server.
         """
         options = {} if message is None else {"data": encode_message(message), "headers": JSON_HEADERS}
-        # aiohttp treats a total of 0 as unlimited, and by default rounds long timeouts up to a second.
+        # By default aiohttp rounds long timeouts up to a second.
         timeout = aiohttp.ClientTimeout(
             total=max(timeout_seconds, 1e-3),
             connect=connect_timeout_seconds,
