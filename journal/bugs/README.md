@@ -353,6 +353,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [F6: excluded text and escaped special tokens were trained, and a zero-filled first record hid all chats](r6-F6-excluded-text-and-escapes.md)
 - [F7: a rehearsal trained on a wrong model, and ignored keys of the job](r6-F7-rehearsal.md)
 - [G1: a withdrawal just before round 1 crashed the job's runner](r6-G1-withdrawal-before-round-one.md)
+- [G2: three rounds of allocation rules left hung and slow jobs worse than in 0.5.0](r6-G2-leases.md)
 - [G2: a job that could not commit starved the others, and jobs passed clients back and forth](r6-G2-stalled-job-keeps-clients.md)
 - [G3: a download that moved was taken for a stall](r6-G3-download-progress.md)
 - [G3: a change of job deleted a partial download, and a GGUF job's trained values](r6-G3-downloads-lost-at-job-change.md)
@@ -403,12 +404,15 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [K50: a cut-off aggregator answered `received` to a stale update](r6-K50-cut-off-aggregator-answers-received.md)
 - [new: a client that stopped during a PyTorch call ended with SIGABRT](r6-new-abort-at-exit.md)
 - [New: a lost index blob was not rewritten while one coordinator was down](r6-new-absent-coordinator-prevents-index-rewrite.md)
+- [new: after a move to a new cluster, the issuer needed `lost_revocation_count` again](r6-new-accepted-loss-after-move.md)
 - [new: a change of the chat file ended a round at the memorisation guard's evaluation](r6-new-append-ends-round.md)
+- [new: a `refresh_token` hook that returned an awaitable never renewed the token](r6-new-awaitable-token-hook.md)
 - [new: an application with the client on a daemon thread ended with SIGABRT](r6-new-background-client-aborts-exit.md)
 - [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
 - [New: cancelling the middle job of a chain admitted two jobs on one budget](r6-new-chain-releases-reservation.md)
 - [New: the issuer refused device chains that 0.5.0 had accepted](r6-new-chains-refused-after-upgrade.md)
 - [new: after a suspension, a client's charge showed whether it had chats](r6-new-charge-depends-on-load.md)
+- [New: a client on a non-daemon thread died when the main thread ended](r6-new-client-dies-with-main-thread.md)
 - [new: a clock that was ahead once charges a job to later periods for good](r6-new-clock-jump-charges-later-periods.md)
 - [New: a continuation's export was refused although its file kept the gain](r6-new-continuation-export-refused.md)
 - [new: continuing an unfinished chat held out trained chats (fixed, except for chats that 0.5.0 trained)](r6-new-continued-chat-holds-out-trained-chats.md)
@@ -419,6 +423,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [New: a certain majority of losses that are not finite did not pause a job with a withheld set](r6-new-diverged-majority-with-withheld-set.md)
 - [new: the documented export of a delta was refused after that of the same GGUF file](r6-new-documented-delta-export.md)
+- [new: after each change of the chat file, duplicate records displaced all other chats](r6-new-duplicate-records-displace-chats.md)
 - [New: `verify` and `apply` of 0.5.0 refuse an intact export of this release](r6-new-earlier-verifier-refuses-export.md)
 - [New: after the restore of a 0.5.0 backup without jobs, a signed cumulative epsilon omitted a job without noise](r6-new-empty-record-hides-earlier-jobs.md)
 - [New: a coordinator that filled an empty disk did not rejoin after an expiry](r6-new-empty-replica-keeps-expired-blobs.md)
@@ -454,7 +459,9 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: an emulated phone could start a late delivery after it was killed](r6-new-late-delivery-after-kill.md)
 - [New: a leader's salvage of a lost index blob deleted intact data](r6-new-leader-salvage.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
+- [new: after every load, a long chat started at the same window](r6-new-long-chat-restarts-at-one-window.md)
 - [New: one flipped bit in a job's history blocked every backup, and every job after a restart](r6-new-lost-index-blob.md)
+- [New: commits halted if all members of an exclusion restarted and one disk was damaged](r6-new-members-restart-with-a-damaged-disk.md)
 - [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
 - [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
 - [new: after the move to a new cluster, its own operator.toml was revoked](r6-new-move-refused-the-operator.md)
@@ -469,12 +476,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: one slow step changed a private client's schedule](r6-new-probe-shows-overdue-call.md)
 - [New: a background client with PyTorch still aborted its application at the exit](r6-new-pytorch-destructors-abort-exit.md)
 - [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
+- [New: a key holder generated a mask again after each timeout of a range check](r6-new-range-check-repeats-work.md)
 - [new: the rebuild of a GGUF export filled the leader's disk and memory](r6-new-rebuild-in-the-leader.md)
 - [New: a recovery waited for a silent source's timeout on every blob](r6-new-recovery-keeps-asking-silent-source.md)
-- [New, open: a replica that is slower than the commits does not rejoin](r6-new-recovery-slower-than-commits.md)
+- [New: a replica that was slower than the commits did not rejoin](r6-new-recovery-slower-than-commits.md)
 - [New: a job whose range checks were refused kept every client](r6-new-refused-checks-starve-jobs.md)
-- [New: a job is starved beside another if some clients fail only in it (open)](r6-new-refused-updates-starve-job.md)
+- [New: a job is starved beside another if some clients fail only in it](r6-new-refused-updates-starve-job.md)
 - [New: a rehearsal omitted the clients without chats of the job's periods](r6-new-rehearsal-inactive-clients.md)
+- [new: `os.chdir` in the application changed the meaning of a client's relative paths](r6-new-relative-paths-after-chdir.md)
 - [New: with clients of 0.5.0, version 1's gain was stated as a later version's](r6-new-repeated-difference-as-later-gain.md)
 - [new: one stale update caused two resyncs of its block](r6-new-repeated-resync.md)
 - [New: an idempotent `--from JOB` returned a continuation of an earlier version](r6-new-repetition-returns-earlier-version.md)
@@ -488,21 +497,27 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: the deletion of one chat ended a round's training on all later chats of the file](r6-new-rewritten-file-ends-round.md)
 - [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
+- [new: saving the chat file in place ended a round's training](r6-new-save-in-place-ends-round.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
+- [New: a suspension below 1.25 s sends zeros at the full cost (open)](r6-new-short-suspension.md)
 - [New: `processor_starved` stayed in the status after the load and the job had ended](r6-new-shortage-never-ends.md)
 - [new: an evaluation of fewer periods than the job's used trained chats (partly fixed)](r6-new-shorter-period-evaluation.md)
-- [New: a hung or slow job takes the clients that another job needs (partly fixed)](r6-new-silent-job-takes-donor-minimum.md)
+- [New: a hung or slow job takes the clients that another job needs](r6-new-silent-job-takes-donor-minimum.md)
 - [New: a single coordinator stopped renewing its own lease in the simulation](r6-new-single-coordinator-lease.md)
 - [New: status did not name the hung disk of a single coordinator or key holder](r6-new-single-replica-hides-hung-disk.md)
 - [New: a job with a slow load or first step did not start beside another](r6-new-slow-load-loses-clients.md)
 - [New: a job lost its clients while its last upload still advanced](r6-new-slow-upload-taken-for-stall.md)
 - [New: `FedlapSpoolNearlyFull` was silent while one job's uploads were shed](r6-new-spool-alert-ignores-quotas.md)
 - [New: `job status` did not name a key holder's lost cost ledger](r6-new-status-omits-lost-ledger.md)
+- [new: a submission was refused as "not staged" while the leader repaired one of its blobs](r6-new-submission-refused-during-repair.md)
 - [new: a kept partial download filled the disk, and the next download started again](r6-new-suspended-body-fills-disk.md)
+- [New: a suspension during one measurement delayed every later change of job](r6-new-suspension-delays-unloads.md)
 - [New: a suspension that ended near the collection time sent zeros at the full cost](r6-new-suspension-races-with-collection.md)
 - [New: the stated pause threshold was false for a job that was still learning](r6-new-threshold-of-a-learning-job.md)
+- [new: a task kept running if its cancellation coincided with a request's timeout](r6-new-timeout-swallows-cancellation.md)
 - [new: a seeded GGUF file on a disconnected file system ended the client](r6-new-unreachable-seed.md)
 - [New: a plain update could have more bits than `upload_bits`](r6-new-update-above-upload-bits.md)
+- [new: after the upgrade, the default `fleet_size` counted revoked devices that also had a profile](r6-new-upgrade-counts-revoked-profiles.md)
 - [New: three messages omitted a cause or a step](r6-new-upgrade-messages.md)
 - [New: after the upgrade, an unchanged submission with its idempotency key was refused](r6-new-upgrade-refuses-repeated-submission.md)
 - [new: a blob of the wrong size showed whether a trainer hung](r6-new-wrong-size-shows-hang.md)
