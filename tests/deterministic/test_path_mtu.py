@@ -1,11 +1,15 @@
 """Links that deliver heartbeats and other small messages, but drop every packet above the path MTU."""
 
 import asyncio
+import itertools
 
 import pytest
 
+from fedlap.replication.path_mtu import PathMtuProbe
+from fedlap.runtime import link_probe
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
+from tests.deterministic.hosts import Link
 
 SETTINGS = Settings(is_masked=True, rounds=6, client_count=8, clients_per_round=8)
 
@@ -19,7 +23,6 @@ async def list_problem_codes(cluster):
 
 
 @pytest.mark.parametrize("role", ["coordinator", "key-holder"])
-@pytest.mark.xfail(strict=True, reason="only small messages measure a link")
 def test_leader_whose_large_packets_reach_no_follower_resigns(role):
     async def run_schedule(cluster):
         await cluster.start()
@@ -48,7 +51,6 @@ def test_leader_stays_if_all_links_between_replicas_drop_large_packets(role):
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
 
 
-@pytest.mark.xfail(strict=True, reason="only small messages measure a link")
 def test_aggregator_whose_large_packets_reach_no_key_holder_is_evicted():
     async def run_schedule(cluster):
         await cluster.start()
@@ -62,7 +64,6 @@ def test_aggregator_whose_large_packets_reach_no_key_holder_is_evicted():
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
 
 
-@pytest.mark.xfail(strict=True, reason="only small messages measure a link")
 def test_key_holder_leader_that_receives_no_large_packets_hands_over():
     async def run_schedule(cluster):
         await cluster.start()
@@ -90,3 +91,52 @@ def test_no_node_is_replaced_if_all_links_to_key_holders_drop_large_packets():
         await cluster.finish_job()
 
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+def limit_paths(cluster, host, other_hosts, bytes_per_second):
+    outgoing, incoming = Link(), Link()
+    for link in (outgoing, incoming):
+        link.set_rate(bytes_per_second)
+    for other in other_hosts:
+        cluster.network.paths |= {(host, other): outgoing, (other, host): incoming}
+
+
+def record_results(monkeypatch, owner, function_name):
+    results, function = [], getattr(owner, function_name)
+
+    async def call_and_record(*arguments):
+        results.append(result := await function(*arguments))
+        return result
+
+    monkeypatch.setattr(owner, function_name, call_and_record)
+    return results
+
+
+@pytest.mark.parametrize("bytes_per_second", [2000, 8000])
+def test_slow_links_between_replicas_are_not_reported_as_dropping_large_packets(monkeypatch, bytes_per_second):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        for host, other_host in itertools.combinations(cluster.list_hosts("coordinator"), 2):
+            limit_paths(cluster, host, [other_host], bytes_per_second)
+        await asyncio.sleep(40)
+
+    results = record_results(monkeypatch, PathMtuProbe, "_drops_large_packets")
+    assert not run_simulation(run_schedule, 0, Settings()).checker.violations
+    assert set(results) == {False}
+
+
+@pytest.mark.parametrize("bytes_per_second", [1000, 3000])
+def test_slow_link_of_an_aggregator_is_not_reported_as_dropping_large_packets(monkeypatch, bytes_per_second):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        results.clear()
+        aggregator = cluster.list_hosts("aggregator")[0]
+        limit_paths(cluster, aggregator, cluster.list_hosts("key-holder"), bytes_per_second)
+        await asyncio.sleep(30)
+
+    results = record_results(monkeypatch, link_probe, "_measure_link")
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+    assert results
+    assert not [item for item in results if "path MTU" in (item.error or "")]

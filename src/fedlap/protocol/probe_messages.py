@@ -10,11 +10,15 @@ PROBE_PATH = "/node/v1/probe"  # Served by aggregators and followers: ProbeReque
 SAMPLE_PATH = "/node/v1/probe/sample"  # Served by aggregators and key holders: SampleRequest -> zero bytes
 HANDOVER_PATH = "/node/v1/probe/handover"  # Served by replicas: HandoverRequest -> empty
 
+PADDING = "0" * 2048
+"""Exceeds an MTU of 1,500 bytes. After a failed path MTU discovery, a link delivers only smaller messages."""
+
 _SampleSize = Annotated[int, msgspec.Meta(ge=0, le=2**34)]
 
 
 class SampleRequest(Message, frozen=True):
     size_bytes: _SampleSize
+    padding: str = ""
 
 
 class ProbeRequest(Message, frozen=True):
@@ -30,6 +34,7 @@ class ProbeRequest(Message, frozen=True):
 
 class LinkResult(Message, frozen=True):
     seconds: float
+    """Of the sample, but at least the timeout if the padded request that follows it had no reply."""
     error: str | None = None
 
 

@@ -28,6 +28,7 @@ from fedlap.replication.messages import (
     Request,
     Term,
 )
+from fedlap.replication.path_mtu import PathMtuProbe
 from fedlap.replication.presence import HEARTBEAT_SECONDS, MAX_REPLY_HEARTBEATS, PeerPresence
 from fedlap.replication.quorum import (
     REQUEST_TIMEOUT_SECONDS,
@@ -54,6 +55,8 @@ MAX_SKEWED_HEARTBEATS = 15
 """Intervals for which the leader's clock may be far from a majority's. All clocks may be stepping."""
 MAX_CATCH_UP_HEARTBEATS = 10
 """Intervals for which a takeover may download blobs while a working peer has a later record."""
+_PATH_PROBE_PAUSE_RATIO = 8
+"""The pause after a path MTU probe, in multiples of its duration. It bounds the load on a slow link."""
 _STOP_NOTICE_SECONDS = 2.0
 _MAX_ANNOUNCED_BLOBS = 256
 
@@ -104,6 +107,7 @@ class Leadership:
         """The loop's time since which the current write has waited for the followers."""
         self._replica = replica
         self._broadcaster = broadcaster
+        self._prefetch_broadcasters: set[Broadcaster] = set()
         self._observe_commit = observe_commit
         self._required_peer_count = replica.membership.majority_count - 1
         self._presence = PeerPresence(replica)
@@ -195,7 +199,11 @@ class Leadership:
 
         async with open_broadcaster(self._replica.network, self._replica.membership.peer_ids) as broadcaster:
             request = Prefetch(self.epoch, tuple(blobs))
-            replies = await broadcaster.collect_replies(request, is_sufficient, needs_confirmation=False)
+            self._prefetch_broadcasters.add(broadcaster)
+            try:
+                replies = await broadcaster.collect_replies(request, is_sufficient, needs_confirmation=False)
+            finally:
+                self._prefetch_broadcasters.remove(broadcaster)
         self._preferred_ids = [
             peer_id for peer_id in replies if peer_id not in self._record.exclusion.node_ids
         ]
@@ -243,6 +251,7 @@ class Leadership:
                 self._take_over(),
                 self._watch_majority(),
                 self._watch_progress(),
+                self._watch_path_mtu(),
                 self.wait_until_lost(),
                 *(self._send_heartbeats(peer_id) for peer_id in self._presence.silent_counts),
             )
@@ -492,6 +501,24 @@ class Leadership:
                 )
             elif skewed_count > MAX_SKEWED_HEARTBEATS:
                 await self.resign(Resignation("clock_skewed", "its clock was far from those of a majority"))
+
+    async def _watch_path_mtu(self) -> None:
+        """Resign if a request awaits a majority because only small packets reach the followers."""
+        loop = asyncio.get_running_loop()
+        probe = PathMtuProbe(self._replica.network, self._presence, self._required_peer_count)
+        while True:
+            polls = [item.poll for item in (self._broadcaster, *self._prefetch_broadcasters) if item.poll]
+            await asyncio.sleep(REQUEST_TIMEOUT_SECONDS / 2)
+            if not any(poll.is_open for poll in polls):
+                continue
+            start_time = loop.time()
+            absent_ids = {*self.list_unresponsive_peers(), *self._record.exclusion.node_ids}
+            successor_id = await probe.find_successor(sorted(self._heartbeat_replies.keys() - absent_ids))
+            if successor_id is not None and any(poll.is_open for poll in polls):
+                message = f"its links to the followers dropped large packets, unlike those of {successor_id}"
+                await self.resign(Resignation("unreachable_from_followers", message), successor_id)
+            pause_seconds = _PATH_PROBE_PAUSE_RATIO * (loop.time() - start_time)
+            await asyncio.sleep(min(pause_seconds, MAX_EXTENDED_TIMEOUT_SECONDS))
 
     def _find_current_peer(self, replies: Replies) -> str | None:
         """Return a peer that could take over without the downloads for which this takeover waits."""

@@ -86,6 +86,10 @@ class Query(Message, frozen=True, tag="query"):
     """The sender may copy the returned record, so the replica postpones the deletion of its blobs."""
     leased_position: tuple[Count, Count] | None = None
     """The sender still copies the record at this position, and renews its lease."""
+    padding: str = ""
+    """The reply repeats it, so that both directions carry a full-size packet."""
+    probed_ids: tuple[str, ...] = ()
+    """Asks for `reachable_ids`."""
 
 
 class Prepare(Message, frozen=True, tag="prepare"):
@@ -207,3 +211,6 @@ class ReplicaState(Message, frozen=True):
     """Those of the Query's `blobs` that are not live. It is empty while an index blob is unread."""
     free_bytes: Count | None = None
     """On the replica's disk, at its latest probe."""
+    padding: str = ""
+    reachable_ids: tuple[str, ...] = ()
+    """Those of the Query's `probed_ids` that are recovered, and have answered a Query with `padding`."""

@@ -22,6 +22,7 @@ class PeerPresence:
     def __init__(self, replica: Replica) -> None:
         self.silent_counts = dict.fromkeys(replica.membership.peer_ids, 0)
         """Intervals since each peer answered this leader as a recovered replica."""
+        self.reply_counts = dict.fromkeys(replica.membership.peer_ids, 0)
         self.stopped_ids: set[str] = set()
         """Peers that have since refused a connection, or were recovering."""
         self.punctual_ids = set(replica.membership.peer_ids)
@@ -44,6 +45,7 @@ class PeerPresence:
 
     def record_reply(self, peer_id: str) -> None:
         self.silent_counts[peer_id] = self._absence_counts[peer_id] = 0
+        self.reply_counts[peer_id] += 1
         self.stopped_ids.discard(peer_id)
 
     def get_absence_counts(self) -> dict[str, int]:

@@ -163,7 +163,7 @@ async def open_broadcaster(
 
 
 async def try_request(
-    network: Network, peer_id: str, request: Request, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    network: Network, peer_id: str, request: Request, timeout_seconds: float | None = REQUEST_TIMEOUT_SECONDS
 ) -> ReplicaState | None:
     """Return the peer's reply, or None if it is unavailable or `timeout_seconds` pass."""
     try:

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import contextmanager
 
 from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.probe_messages import PADDING
 from fedlap.replication.environment import Disk, Membership, Network
 from fedlap.replication.lateness import LatenessWatch
 from fedlap.replication.lineage import Conflict, branches_at_restart, infer_commit, lacks_commit
@@ -31,6 +32,7 @@ from fedlap.replication.storage.blob_graph import BlobGraph, GraphChange, Links
 from fedlap.replication.storage.blob_leases import BlobLeases
 from fedlap.replication.storage.fetcher import BlobFetcher
 from fedlap.runtime.signals import ChangeSignal
+from fedlap.runtime.tasks import run_all
 
 PREFETCH_RETENTION_SECONDS = 120.0
 _PREFETCH_ERROR_SECONDS = 5.0
@@ -179,9 +181,11 @@ class Replica:
         ):
             raise UnavailableError(f"{self.membership.own_id} is recovering")
         includes_record, queried_blobs = False, tuple[str, ...]()
+        padding, reachable_ids = "", tuple[str, ...]()
         try:
             match request:
                 case Query():
+                    padding, reachable_ids = request.padding, await self._probe_peers(request.probed_ids)
                     includes_record, queried_blobs = request.includes_record, request.blobs
                     self._record_query_count += includes_record
                     self._update_leases(request)
@@ -255,7 +259,17 @@ class Replica:
             exclusion=self.record.exclusion,
             recovery_token=self._recovery_token,
             is_commit_saved=self.saved_commit is self.record,
+            padding=padding,
+            reachable_ids=reachable_ids,
         )
+
+    async def _probe_peers(self, peer_ids: Collection[str]) -> tuple[str, ...]:
+        """Return the recovered ones of `peer_ids` that answer a padded Query."""
+        known_ids = [peer_id for peer_id in self.membership.peer_ids if peer_id in peer_ids]
+        replies = await run_all(
+            *(try_request(self.network, key, Query(padding=PADDING)) for key in known_ids)
+        )
+        return tuple(reply.node_id for reply in replies if reply and reply.is_recovered)
 
     async def accept_record(self, record: Record) -> None:
         self._require_lineage(record.lineage.id)

@@ -19,6 +19,9 @@ from fedlap.transport.server import create_response, read_message
 _SAMPLE_CHUNK_BYTES = 2**18
 # The timeout is counted in ticks, so that a stall of the measuring process does not count against a link.
 _TIMEOUT_TICK_COUNT = 8
+# In each direction, this many small requests carry more bytes than the padded one.
+_MIN_SMALL_REPLY_COUNT = 8
+_SMALL_SAMPLE_BYTES = 512
 
 
 async def measure_links(node: NodeContext, request: api.ProbeRequest) -> dict[str, api.LinkResult]:
@@ -57,25 +60,47 @@ def create_sample_route(executor: Executor | None = None) -> web.RouteDef:
 
 
 async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -> api.LinkResult:
-    async def fetch_sample() -> str | None:
-        body = encode_message(api.SampleRequest(request.size_bytes))
-        try:
-            # A pooled connection would hide that no new one can be opened.
-            async with (
-                http.clone() as client,
-                client.request("POST", url + api.SAMPLE_PATH, data=body) as reply,
-            ):
-                while await reply.content.readany():
-                    pass
-        except FedlapError as error:
-            return str(error)
-        return None
+    """Time the sample, and then check that both directions carry a full-size packet.
 
-    async def wait_for_timeout() -> str | None:
+    The padded request fails the link only if several small ones overtake it, which slowness does not cause.
+    """
+    start_time, timeout_seconds = time.monotonic(), request.timeout_seconds
+    sample_seconds: float | None = None
+    small_reply_count = 0
+
+    async def fetch_sample(client: HttpClient, sample: api.SampleRequest) -> None:
+        async with client.request("POST", url + api.SAMPLE_PATH, data=encode_message(sample)) as reply:
+            while await reply.content.readany():
+                pass
+
+    async def send_small_requests(client: HttpClient) -> None:
+        nonlocal small_reply_count
+        while True:
+            await asyncio.sleep(timeout_seconds / _MIN_SMALL_REPLY_COUNT / 4)
+            await fetch_sample(client, api.SampleRequest(_SMALL_SAMPLE_BYTES))
+            small_reply_count += 1
+
+    async def fetch_samples() -> api.LinkResult:
+        nonlocal sample_seconds
+        # A pooled connection would hide that no new one can be opened.
+        async with http.clone() as client:
+            try:
+                await fetch_sample(client, api.SampleRequest(request.size_bytes))
+                sample_seconds = time.monotonic() - start_time
+                padded_sample = api.SampleRequest(len(api.PADDING), api.PADDING)
+                await run_until_first_exit(fetch_sample(client, padded_sample), send_small_requests(client))
+            except FedlapError as error:
+                return api.LinkResult(time.monotonic() - start_time, str(error))
+        return api.LinkResult(sample_seconds)
+
+    async def wait_for_timeout() -> api.LinkResult:
         for _ in range(_TIMEOUT_TICK_COUNT):
-            await asyncio.sleep(request.timeout_seconds / _TIMEOUT_TICK_COUNT)
-        return f"no complete reply within {request.timeout_seconds:.1f} s"
+            await asyncio.sleep(timeout_seconds / _TIMEOUT_TICK_COUNT)
+        error = None
+        if sample_seconds is None:
+            error = f"no complete reply within {timeout_seconds:.1f} s"
+        elif small_reply_count >= _MIN_SMALL_REPLY_COUNT:
+            error = f"only small packets arrived within {timeout_seconds:.1f} s; check the path MTU"
+        return api.LinkResult(max(time.monotonic() - start_time, timeout_seconds), error)
 
-    start_time = time.monotonic()
-    error = await run_until_first_exit(fetch_sample(), wait_for_timeout())
-    return api.LinkResult(time.monotonic() - start_time, error)
+    return await run_until_first_exit(fetch_samples(), wait_for_timeout())

@@ -75,7 +75,11 @@ class Prober:
         async def probe_from(peer_id: str, url: str) -> tuple[str, float] | None:
             with contextlib.suppress(FedlapError):
                 reply = await self._request_probe(url, request)
-                durations = sorted(item.seconds for item in reply.results.values() if item.error is None)
+                durations = sorted(
+                    item.seconds
+                    for item in reply.results.values()
+                    if item.error is None and item.seconds < request.timeout_seconds
+                )
                 if len(durations) >= min_link_count:
                     return peer_id, durations[min_link_count - 1]
             return None

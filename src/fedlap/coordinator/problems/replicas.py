@@ -34,7 +34,8 @@ _RESIGNATION_FIXES = {
     "processor_starved": "Check the load of that node's host, and its CPU limit.",
     "disk_stalled": "Check that node's disk and kernel log. Replace the node if the disk does not recover.",
     "disk_failed": f"{_SPACE_FIX} For any other error, check its kernel log.",
-    "unreachable_from_followers": "Check that the other replicas can connect to its replication port.",
+    "unreachable_from_followers": "Check that the other replicas can connect to its replication port, "
+    "and the path MTU between them.",
     "no_aggregator_reachable": "Check the routes and firewalls between that node and the aggregators.",
     "no_key_holder_reachable": "Check the routes and firewalls between that node and the key holders.",
     "handover_requested": "Check the links from the coordinators and the aggregators to that node. If its "

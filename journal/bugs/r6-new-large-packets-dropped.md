@@ -1,0 +1,26 @@
+# New: a link that dropped only large packets passed every liveness check
+
+**Found by** a model tester, who dropped one node's packets above 1,420 bytes, as a failed path MTU discovery does. A leader of the
+coordinators or of the key holders kept leading and committed nothing (`leader_without_large_packets_halts_commits`). An aggregator that could
+not send its range checks was never evicted (`aggregator_without_large_packets_is_not_evicted`), and a key holders' leader that could not receive them never handed over.
+
+**Cause.** Heartbeats, a follower's Query and the request of a link probe each fit one small packet. Records and range checks do not.
+
+**Fix.** A request with 2 KiB of padding in each direction fails a link only if small exchanges on that link keep overtaking it. Those carry more bytes than
+the padded one, so a slow link delays them as much, and a pause stops them too. Neither request waits for a disk.
+
+- A link probe sends it after its sample, whose measurement is unchanged. The link fails if the timeout passes with 8 small replies and no padded one. With fewer it is neither failed nor healthy, and
+  does not qualify a successor. The existing verdicts then evict, hand over and readmit.
+- A leader sends it once a request has awaited a majority for 1.5 to 3 s (`replication/path_mtu.py`). A follower fails after two attempts of 15 answered heartbeats each.
+  If too few followers remain, the leader resigns in favour of one whose padded requests reach a majority without it. If all links have the fault, none does.
+
+**Options not built.** Padding every heartbeat or follower's Query would take a fifth or more of a 150 kbit/s link, and make today's timeouts stricter. A timeout on the Accept cannot tell a
+slow link from a blocked one, and only slows the rotation of leaders when all links have the fault.
+
+**Tests.** `tests/deterministic/test_path_mtu.py`, of which four failed before the fix. The others cover the fault on all links, and slow links.
+
+**Original scripts.** Both pass: 3 versions in 10 s (coordinators) and 9 s (key holders), and 10 versions in 11 s with one eviction. With the fault on all
+links between real replicas, one run per role had three further epochs and then no leader: blocked requests use up the pooled connections, and the heartbeats then fail too.
+
+**Cost.** 2 KiB each way and one more round trip per probed link, and the same per follower during a slow commit, followed by a pause of eight times the probe's duration. `Query`, `ReplicaState` and
+`SampleRequest` have new optional fields. A path MTU above about 2,500 bytes, which needs jumbo frames, is not detected.
