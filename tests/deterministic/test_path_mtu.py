@@ -113,7 +113,7 @@ def record_results(monkeypatch, owner, function_name):
 
 
 @pytest.mark.parametrize("bytes_per_second", [2000, 8000])
-def test_slow_links_between_replicas_are_not_reported_as_dropping_large_packets(monkeypatch, bytes_per_second):
+def test_slow_links_between_replicas_pass_the_path_mtu_probe(monkeypatch, bytes_per_second):
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(1)
