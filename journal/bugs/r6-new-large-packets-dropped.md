@@ -9,7 +9,7 @@ not send its range checks was never evicted (`aggregator_without_large_packets_i
 **Fix.** A request with 2 KiB of padding in each direction fails a link only if small exchanges on that link keep overtaking it. Those carry more bytes than
 the padded one, so a slow link delays them as much, and a pause stops them too. Neither request waits for a disk.
 
-- A link probe sends it after its sample, whose measurement is unchanged. The link fails if the timeout passes with 8 small replies and no padded one. With fewer it is neither failed nor healthy, and
+- A probe of a key holder sends it after its sample, whose measurement is unchanged. The link fails if the timeout passes with 8 small replies and no padded one. With fewer it is neither failed nor healthy, and
   does not qualify a successor. The existing verdicts then evict, hand over and readmit.
 - A leader sends it once a request has awaited a majority for 1.5 to 3 s (`replication/path_mtu.py`). A follower fails after two attempts of 15 answered heartbeats each.
   If too few followers remain, the leader resigns in favour of one whose padded requests reach a majority without it. If all links have the fault, none does.
@@ -17,10 +17,14 @@ the padded one, so a slow link delays them as much, and a pause stops them too. 
 **Options not built.** Padding every heartbeat or follower's Query would take a fifth or more of a 150 kbit/s link, and make today's timeouts stricter. A timeout on the Accept cannot tell a
 slow link from a blocked one, and only slows the rotation of leaders when all links have the fault.
 
+**Failed attempt.** At first the probes of aggregators were padded too. On a congested link between sites that delayed an aggregator's first answer to a new leader
+past its eviction, and the round counted 8 of 12 updates (`test_sites.py`). Aggregators download samples from each other, which covers both directions.
+Large packets from the coordinators' leader to an aggregator remain unprobed.
+
 **Tests.** `tests/deterministic/test_path_mtu.py`, of which four failed before the fix. The others cover the fault on all links, and slow links.
 
 **Original scripts.** Both pass: 3 versions in 10 s (coordinators) and 9 s (key holders), and 10 versions in 11 s with one eviction. With the fault on all
 links between real replicas, one run per role had three further epochs and then no leader: blocked requests use up the pooled connections, and the heartbeats then fail too.
 
-**Cost.** 2 KiB each way and one more round trip per probed link, and the same per follower during a slow commit, followed by a pause of eight times the probe's duration. `Query`, `ReplicaState` and
+**Cost.** 2 KiB each way and one more round trip per probed link to a key holder, and the same per follower during a slow commit, followed by a pause of eight times the probe's duration. `Query`, `ReplicaState` and
 `SampleRequest` have new optional fields. A path MTU above about 2,500 bytes, which needs jumbo frames, is not detected.

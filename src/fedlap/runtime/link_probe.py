@@ -60,8 +60,9 @@ def create_sample_route(executor: Executor | None = None) -> web.RouteDef:
 
 
 async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -> api.LinkResult:
-    """Time the sample, and then check that both directions carry a full-size packet.
+    """Time the sample, and then check that both directions of a link to a key holder carry a full-size packet.
 
+    Key holders download no sample themselves, unlike aggregators, which probe each other.
     The padded request fails the link only if several small ones overtake it, which slowness does not cause.
     """
     start_time, timeout_seconds = time.monotonic(), request.timeout_seconds
@@ -87,6 +88,8 @@ async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -
             try:
                 await fetch_sample(client, api.SampleRequest(request.size_bytes))
                 sample_seconds = time.monotonic() - start_time
+                if request.aggregator_urls is not None:
+                    return api.LinkResult(sample_seconds)
                 padded_sample = api.SampleRequest(len(api.PADDING), api.PADDING)
                 await run_until_first_exit(fetch_sample(client, padded_sample), send_small_requests(client))
             except FedlapError as error:
