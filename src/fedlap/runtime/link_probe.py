@@ -60,7 +60,7 @@ def create_sample_route(executor: Executor | None = None) -> web.RouteDef:
 
 
 async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -> api.LinkResult:
-    """Time the sample, and then check that both directions of a link to a key holder carry a full-size packet.
+    """Time the sample. Then check that a link to a key holder carries a full-size packet in both directions.
 
     Key holders download no sample themselves, unlike aggregators, which probe each other.
     The padded request fails the link only if several small ones overtake it, which slowness does not cause.
