@@ -132,7 +132,9 @@ class HttpNetwork:
     async def _send_envelope(self, peer_id: str, envelope: Envelope) -> ReplicaState:
         url, loop = self._replication_urls[peer_id] + REPLICA_PATH, asyncio.get_running_loop()
         start_time = loop.time()
-        reply = await self._http.request_json(
+        # A path MTU probe must not take a heartbeat's connection: a new one can exceed a follower's timeout.
+        is_probe = isinstance(request := envelope.request, Query) and (request.padding or request.probed_ids)
+        reply = await (self._http.bulk_client if is_probe else self._http).request_json(
             "POST", url, envelope, ReplicaState, timeout_seconds=_CALL_TIMEOUT_SECONDS
         )
         self._round_trips[peer_id].append(loop.time() - start_time)
