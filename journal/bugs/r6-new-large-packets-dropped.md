@@ -19,7 +19,7 @@ slow link from a blocked one, and only slows the rotation of leaders when all li
 
 **Failed attempt.** At first the probes of aggregators were padded too. On a congested link between sites that delayed an aggregator's first answer to a new leader
 past its eviction, and the round counted 8 of 12 updates (`test_sites.py`). Aggregators download samples from each other, which covers both directions.
-Large packets from the coordinators' leader to an aggregator remain unprobed.
+Large packets from the coordinators' leader to an aggregator remain unprobed, so `test_leader_whose_large_packets_reach_no_aggregator_is_replaced` is expected to fail.
 The leader's probe at first shared the heartbeats' pool. At a round trip of 0.5 s a heartbeat then needed a new connection, and the leader was replaced. It now uses the pool of the blob downloads.
 
 **Tests.** `tests/deterministic/test_path_mtu.py`, of which four failed before the fix. The others cover the fault on all links, and slow links.

@@ -140,3 +140,17 @@ def test_slow_link_of_an_aggregator_is_not_reported_as_dropping_large_packets(mo
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
     assert results
     assert not [item for item in results if "path MTU" in (item.error or "")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="probes of aggregators are not padded")
+def test_leader_whose_large_packets_reach_no_aggregator_is_replaced():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        async with faults.drop_large_packets(
+            cluster, [cluster.find_leader()], cluster.list_hosts("aggregator")
+        ):
+            await cluster.wait_for_version(4, 60)
+        await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
