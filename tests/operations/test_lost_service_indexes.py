@@ -100,6 +100,20 @@ def test_backup_keeps_its_ended_jobs_and_adds_versions_after_the_loss_of_a_later
     assert restored.earlier_history == "restored"
 
 
+def test_repeated_backup_names_the_ended_job_that_the_first_backup_left_out(tmp_path, node):
+    write_state(node, phase="running")
+    corrupt_ended_jobs_index(node)
+    with pytest.raises(IntegrityError, match="the ended and queued jobs are left out"):
+        create_backup(node, directory := tmp_path / "backup")
+    for _ in range(2):
+        with pytest.raises(IntegrityError, match="new is left out"):
+            create_backup(node, directory)
+
+    shutil.rmtree(node / "data")
+    with pytest.raises(DamagedBackupError, match="new is left out"):
+        restore_backup(directory, node)
+
+
 def test_intact_source_completes_a_backup_that_has_kept_its_ended_jobs(tmp_path, node):
     state = write_state(node, phase="running")
     create_backup(node, directory := tmp_path / "backup")

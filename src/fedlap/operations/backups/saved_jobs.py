@@ -36,7 +36,9 @@ def add_saved_jobs(source: Salvage, saved: ServiceState) -> Salvage:
                 ended_job_evidence=state.ended_job_evidence.append(old.create_evidence()),
             )
     jobs |= {job.job_id: job for job in state.jobs}
-    expired_ids = {key for key in saved.ended_job_ids if _describe_omission(key) not in saved.backup_losses}
+    # A backup with LOST_OTHER_JOBS does not show which of its absent jobs had expired.
+    known_ids = () if LOST_OTHER_JOBS in saved.backup_losses else saved.ended_job_ids
+    expired_ids = {key for key in known_ids if _describe_omission(key) not in saved.backup_losses}
     losses += map(_describe_omission, sorted(ended_ids - jobs.keys() - expired_ids))
     return replace_fields(
         source,
