@@ -9,7 +9,7 @@ from fedlap.protocol.operator_messages import ReplicaReport
 from tests.replication.simulation.environment import DiskImage, list_live_blobs
 from tests.replication.simulation.mutations import LOST_BLOB_MUTATIONS, apply_mutation
 from tests.replication.simulation.run import run_in_virtual_time
-from tests.replication.test_exclusion import list_links, wait_for_commits, wait_until
+from tests.replication.test_exclusion import list_links, wait_for_commits, wait_for_stage, wait_until
 from tests.replication.test_simulation import finish_schedule, replace_disk, start_cluster
 
 
@@ -19,10 +19,13 @@ def delete_every_copy(cluster, digest):
         machine.image.blobs.pop(digest, None)
 
 
-def list_unsafe_ids(cluster):
-    statuses = [machine.participant.get_status() for machine in cluster.machines.values()]
+def list_unsafe_ids(cluster, stopped_machine=None):
+    statuses = {
+        node_id: None if machine is stopped_machine else machine.participant.get_status()
+        for node_id, machine in cluster.machines.items()
+    }
     return list_unsafe_restart_ids(
-        [ReplicaReport(node_id=item.node_id, url="", replica=item, error=None) for item in statuses]
+        [ReplicaReport(node_id=key, url="", replica=item, error=None) for key, item in statuses.items()]
     )
 
 
@@ -81,8 +84,19 @@ def test_follower_catches_up_without_a_new_lost_blob_unless_it_is_an_index(monke
         delete_every_copy(cluster, digest)
         cluster.blocked_links = set()
         has_caught_up = await wait_until(lambda: outdated.image.record.position >= record.position, 60.0, 0.1)
+        is_missing = digest in outdated.participant.replica.missing_blobs
+        leader.image.blobs[digest] = True
+        assert await wait_until(
+            lambda: (
+                outdated.image.record.position >= record.position
+                and outdated.image.has_intact_blobs()
+                and outdated.participant.replica.is_voter
+            ),
+            60.0,
+            0.1,
+        )
         cluster.stop_machines()
-        return has_caught_up, digest in outdated.participant.replica.missing_blobs, cluster.violations
+        return has_caught_up, is_missing, cluster.violations
 
     assert run_in_virtual_time(run_schedule()) == (not is_index, not is_index, [])
 
@@ -118,6 +132,22 @@ def test_status_names_a_blob_that_only_an_unreachable_replica_may_have():
         absent.image.blobs[digest], cluster.blocked_links = True, set()
         assert await wait_until(lambda: digest in leader.image.blobs, 60.0, 0.1)
         assert await wait_until(lambda: not leader.participant.get_status().lost_blobs, 1.0, 0.1)
+        cluster.stop_machines()
+
+    run_in_virtual_time(run_schedule())
+
+
+def test_no_restart_is_safe_while_only_an_excluded_replica_may_have_a_blob():
+    async def run_schedule():
+        cluster, leader, (absent, follower) = await start_cluster(3)
+        absent.process.kill()
+        await wait_for_stage([leader, follower], 2)
+        assert await wait_until(lambda: not list_unsafe_ids(cluster, absent), 60.0, 0.1)
+        delete_every_copy(cluster, digest := leader.image.record.payload.decode().split()[0])
+        assert await wait_until(lambda: leader.participant.get_status().possible_holder_ids, 60.0, 0.1)
+        assert set(list_unsafe_ids(cluster, absent)) == {leader.membership.own_id, follower.membership.own_id}
+        follower.image.blobs[digest] = True
+        assert await wait_until(lambda: not list_unsafe_ids(cluster, absent), 60.0, 0.1)
         cluster.stop_machines()
 
     run_in_virtual_time(run_schedule())

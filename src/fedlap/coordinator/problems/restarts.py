@@ -29,6 +29,7 @@ def list_unsafe_restart_ids(reports: Sequence[ReplicaReport]) -> tuple[str, ...]
     """Return the voters that, after a crash, would wait for a replica which is not a voter now.
 
     Return all voters if one lacks an index blob: the last copy may be in memory, and an empty disk needs it.
+    Likewise if only an unreachable replica may have a blob, because a recovery can wait for its answer.
     """
     voters = list_voters(reports)
     majority_count = len(reports) // 2 + 1
@@ -37,5 +38,5 @@ def list_unsafe_restart_ids(reports: Sequence[ReplicaReport]) -> tuple[str, ...]
         or len(voters) > majority_count
         or (len(voters) == majority_count and all(voter.is_exclusion_complete for voter in voters))
     )
-    has_missing_index = any(voter.has_missing_index for voter in voters)
-    return () if is_safe and not has_missing_index else tuple(voter.node_id for voter in voters)
+    lacks_required_blob = any(voter.has_missing_index or voter.possible_holder_ids for voter in voters)
+    return () if is_safe and not lacks_required_blob else tuple(voter.node_id for voter in voters)
