@@ -7,7 +7,7 @@
 **Fix.** The rewrite starts whenever the local disk lacks an index blob, because the digest verifies the bytes. Until then status shows `Restart: not safe`.
 
 **Tests.** `test_lost_segment_is_rewritten_while_a_coordinator_is_down` in `tests/operations/test_lost_indexes.py`. The script ends with the job intact.
-The test deletes the files: with a flipped bit, the scrubber did not find the damage within 60 s on an overloaded core.
+The test deletes the files, or flips a bit. After a flip it sends `VerifyBlob`, because the scrubber did not find the damage within 60 s on an overloaded core.
 
 **Status named no file** while a peer was unreachable, and reported `catching_up`. It now reports `blob_lost` once every reachable replica lacks the blob, if those are a majority.
 The remedy starts with the unreachable replicas, from the new field `possible_holder_ids`. Discarding a record still needs a denial from every peer.

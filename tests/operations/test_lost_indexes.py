@@ -1,6 +1,7 @@
 """Backups, restores and leaders without an intact copy of an index blob."""
 
 import asyncio
+import functools
 import shutil
 
 import pytest
@@ -17,8 +18,11 @@ from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.log import BlobLog, Log
 from fedlap.protocol.manifest import Change, Manifest
-from fedlap.replication.messages import Lineage
+from fedlap.replication.messages import Lineage, VerifyBlob
+from fedlap.replication.quorum import try_request
+from fedlap.replication.service import ReplicationService
 from fedlap.replication.state_files import read_record, write_record
+from fedlap.runtime.node import open_node
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.jobs import create_job, create_summary
 from tests.operations.test_backup import list_referenced_blobs
@@ -255,7 +259,16 @@ async def test_running_coordinator_rewrites_lost_segments_from_memory(tmp_path):
         await wait_until(lambda: all(map(store.verify_blob, digests)), 60.0)
 
 
-async def test_lost_segment_is_rewritten_while_a_coordinator_is_down(tmp_path):
+async def request_verification(stopped_node, peer_ids, digest):
+    """Send the request of a replica that has downloaded a corrupt copy of `digest` from each peer."""
+    async with open_node(stopped_node) as context:
+        network = ReplicationService(context)._network
+        for peer_id in peer_ids:
+            await wait_until(functools.partial(try_request, network, peer_id, VerifyBlob(digest)), 60.0)
+
+
+@pytest.mark.parametrize("is_corrupt", [False, True])
+async def test_lost_segment_is_rewritten_while_a_coordinator_is_down(tmp_path, is_corrupt):
     async with run_cluster(tmp_path / "cluster", coordinator_count=3, aggregator_count=0) as cluster:
         node_ids = [f"coordinator-{number}" for number in (1, 2, 3)]
         await asyncio.to_thread(cluster.stop_nodes, node_ids)
@@ -270,7 +283,9 @@ async def test_lost_segment_is_rewritten_while_a_coordinator_is_down(tmp_path):
         stores = [BlobStore(node / "data" / "blobs", is_read_only=True) for node in nodes[:2]]
         digest = get_first_segment(state.jobs[0].history)
         for store in stores:
-            store.get_path(digest).unlink()
+            flip_bit(store.get_path(digest), 0) if is_corrupt else store.get_path(digest).unlink()
+        if is_corrupt:  # The scrubber's pace depends on the CPU load.
+            await request_verification(nodes[2], node_ids[:2], digest)
         await wait_until(lambda: all(store.verify_blob(digest) for store in stores), 60.0)
 
 
