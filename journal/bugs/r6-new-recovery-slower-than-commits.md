@@ -6,7 +6,7 @@ At 100 ms it followed after about 10 s. At 300 ms it was still recovering after 
 **Cause.** Recovery copies one record with all its blobs. The peers deleted a blob within 2 s of the commit that released it, so a long pass failed, and the next started from a later record.
 
 **Fix.** After a failed pass, the query that returns a record starts a lease on that record's blobs, which the copying replica renews every 3 s. That pass then suffices at any speed, and the replica counts in majorities again.
-A lease covers no later record's blob. It ends 15 s after its last renewal, or when the peer's free space halves or falls below 256 MiB. It only postpones deletion: the rules for storing a record are unchanged.
+A lease covers no later record's blob. It ends 15 s after its last renewal, or when the peer's free space halves or falls below 256 MiB, or when [its space is needed](r6-new-lease-takes-needed-space.md). It only postpones deletion: the rules for storing a record are unchanged.
 
 A recovering replica is excluded after 2 s, so the copied record often excludes it, and the Accepts of its readmission lose their blobs in the same way.
 After 10 to 20 s it therefore copies the leader's record under a lease, as a delayed Accept. It refuses that epoch's other Accepts meanwhile, whose downloads would compete with the copy.
@@ -24,5 +24,6 @@ before their first answer, and the round closed with 8 of 12 updates, before the
 
 **Tests.** `tests/replication/test_slow_recovery.py` kills the leader or the other follower once the slow replica follows. Its schedules catch six planted variants: a recovery that skips deleted blobs,
 a copy of the readmission that ignores a later promise, and leases that never expire, or keep later blobs, secret blobs or blobs on a nearly full disk. The simulated garbage collector now returns to a leased blob.
+The first pass fails because the peers delete its blobs, and the schedules check the disk, not `is_blob_needed`.
 
-**Cost.** Two optional fields in `Query`. While a replica copies under a lease, and for 15 s afterwards, its peers keep the released blobs of one record. A submission that needs the space of expired jobs can be refused meanwhile.
+**Cost.** Two optional fields in `Query`. While a replica copies under a lease, and for 15 s afterwards, its peers keep the released blobs of one record.

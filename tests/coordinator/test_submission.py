@@ -25,6 +25,7 @@ from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import OPERATOR_BLOB_PATH, JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.replication.storage import garbage
+from fedlap.replication.storage.blob_leases import BlobLeases
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.storage.blobs import BlobStore
@@ -192,6 +193,7 @@ async def test_a_model_may_not_take_the_space_of_the_current_jobs_later_patches(
     disk_space = DiskSpace(
         SimpleNamespace(config=SimpleNamespace(node_id="coordinator-1", coordinators=["coordinator-1"])),
         SimpleNamespace(store=BlobStore(tmp_path), load_descriptors=load_descriptors),
+        BlobLeases(),
     )
     queued_jobs = [create_job(f"queued-{index}", phase="queued")[1] for index in range(queued_count)]
     state = service_state.ServiceState(jobs=(job, *queued_jobs))

@@ -1,6 +1,8 @@
 """A replica that stores blobs more slowly than the leader commits them. On a virtual clock."""
 
 import asyncio
+import errno
+import os
 from unittest import mock
 
 import pytest
@@ -20,40 +22,42 @@ COLLECTION_SECONDS = 10.0
 
 
 async def start_slow_recovery(download_seconds=DOWNLOAD_SECONDS, is_excluded=False, has_secret_blobs=False):
-    """Return the cluster, the slow replica, the leader and the other follower, after one failed pass."""
+    """Return the cluster, the slow replica, the leader and the other follower, after one failed pass.
+
+    That pass downloads a blob in DOWNLOAD_SECONDS, and fails because the peers delete its blobs meanwhile.
+    """
     cluster, leader, (slow, follower) = await start_cluster(3)
     await asyncio.sleep(5.0)
     for machine in (leader, follower):
+        machine.track_released_blobs()
         machine.participant.replica._has_secret_blobs = has_secret_blobs
     if is_excluded:
         slow.process.kill()
         await wait_for_stage([leader, follower], 2)
     replace_disk(slow, DiskImage())
     replica = slow.participant.replica
-    download_blob = replica.network.download_blob
+    download_blob, store_record, errors = replica.network.download_blob, replica.store_record, []
 
     async def download_slowly(peer_id, digest):
-        await asyncio.sleep(download_seconds)
+        await asyncio.sleep(download_seconds if errors else DOWNLOAD_SECONDS)
         await download_blob(peer_id, digest)
 
-    replica.network.download_blob = download_slowly
-    store_record, recovery_records = replica.store_record, []
+    async def record_errors(record, *arguments, **options):
+        try:
+            await store_record(record, *arguments, **options)
+        except UnavailableError as error:
+            errors.append((record, str(error)))
+            raise
 
-    async def fail_first_pass(record, *arguments, **options):
-        recovery_records.append(record)
-        if len(recovery_records) == 1:
-            raise UnavailableError("the peers have deleted a blob")
-        await store_record(record, *arguments, **options)
-
-    replica.store_record = fail_first_pass
-    assert await wait_until(lambda: len(recovery_records) == 2)
+    replica.network.download_blob, replica.store_record = download_slowly, record_errors
+    assert await wait_until(lambda: errors and replica.recovery_record != errors[0][0], 300.0, 0.01)
+    assert "cannot obtain blob" in errors[0][1]
     return cluster, slow, leader, follower
 
 
 def list_released_blobs(machine, digests):
-    """Return those of `digests` that the replica keeps although its record does not reference them."""
-    kept_blobs = set(filter(machine.participant.replica.is_blob_needed, digests))
-    return kept_blobs.intersection(machine.image.blobs) - set(list_live_blobs(machine.image.record.links))
+    """Return those of `digests` that are on the disk although its record does not reference them."""
+    return set(digests).intersection(machine.image.blobs) - set(list_live_blobs(machine.image.record.links))
 
 
 @pytest.mark.parametrize("has_commits", [False, True])
@@ -144,12 +148,13 @@ async def stop_a_replica_that_holds_a_lease():
 async def commit_many_records_during_a_lease():
     cluster, _, leader, follower = await start_slow_recovery(3600.0)
     await asyncio.sleep(2 * LEASE_SECONDS)
-    digests = list_live_blobs(leader.image.record.links)
+    digests = set(list_live_blobs(leader.image.record.links))
     await asyncio.sleep(COLLECTION_SECONDS)
-    for machine in (leader, follower):
-        replica = machine.participant.replica
-        if any(replica.is_blob_needed(digest) for digest in digests if digest not in replica.live_blobs):
-            cluster.violations.append("a lease keeps a blob of a later record")
+    digests -= set(list_live_blobs(leader.image.record.links))
+    assert digests
+    await asyncio.sleep(COLLECTION_SECONDS)
+    if any(list_released_blobs(machine, digests) for machine in (leader, follower)):
+        cluster.violations.append("a lease keeps a blob of a later record")
     cluster.stop_machines()
     return cluster.violations
 
@@ -164,6 +169,28 @@ async def fill_the_disks_during_a_lease():
     await asyncio.sleep(COLLECTION_SECONDS)
     if any(list_released_blobs(machine, digests) for machine in (leader, follower)):
         cluster.violations.append("a lease keeps a blob on a nearly full disk")
+    cluster.stop_machines()
+    return cluster.violations
+
+
+async def fail_a_download_during_a_lease():
+    """The probe reports more than MIN_FREE_BYTES, as for a commit that is larger than the free space."""
+    cluster, slow, leader, follower = await start_slow_recovery(3600.0)
+    digests = list_live_blobs(slow.participant.replica.recovery_record.links)
+    await asyncio.sleep(2 * LEASE_SECONDS)
+    machine = next(item for item in (follower, leader) if list_released_blobs(item, digests))
+    disk = machine.participant.replica._disk
+    disk.write_probe, write_blob = mock.AsyncMock(return_value=2 * MIN_FREE_BYTES), disk.write_blob
+
+    async def write_if_space_is_free(digest):
+        if list_released_blobs(machine, digests):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        await write_blob(digest)
+
+    disk.write_blob = write_if_space_is_free
+    await asyncio.sleep(COLLECTION_SECONDS)
+    if not await wait_for_commits(cluster, 60.0):
+        cluster.violations.append("a lease keeps the space that a commit needs")
     cluster.stop_machines()
     return cluster.violations
 
@@ -184,6 +211,7 @@ SCHEDULES_BY_MUTATION = {
     "lease_never_expires": stop_a_replica_that_holds_a_lease,
     "lease_keeps_later_blobs": commit_many_records_during_a_lease,
     "lease_ignores_free_space": fill_the_disks_during_a_lease,
+    "lease_ignores_write_errors": fail_a_download_during_a_lease,
     "lease_keeps_secret_blobs": recover_from_peers_with_secret_blobs,
 }
 

@@ -78,7 +78,7 @@ class Coordinator:
         self._registry = AggregatorRegistry(node.verifier.is_revoked)
         self._terms: Terms[Leader] = Terms(self._replication, node.config)
         self._blobs: LocalBlobs = LocalBlobs(self._replication)
-        self._space = DiskSpace(node, self._blobs)
+        self._space = DiskSpace(node, self._blobs, self._replication.leases)
         self._deferred_entries = DeferredEntries(node, self._space, self._terms.require_leader)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
         self._stop_holds = StopHolds()
@@ -114,7 +114,7 @@ class Coordinator:
             await self._replication.run(
                 self._terms.run(self._lead),
                 _compile_in_background(),
-                self._blobs.follow_records(),
+                self._blobs.follow_records(self._space.update_lease_reserve),
                 self._blobs.rewrite_lost_indexes(),
                 self._revocations.run_replica(lambda: self._replication.is_loaded, self._load_revocations),
                 copy_key_holder_revocations(self._node),

@@ -87,9 +87,9 @@ class Replica:
         """Those that every peer reported absent in the latest complete backfill."""
         self.superseded_blobs: set[str] = set()
         """A committed record after `record` does not reference these, so a full disk deletes them."""
-        self._leases = BlobLeases()
+        self.leases = BlobLeases()
         self._has_secret_blobs = has_secret_blobs
-        self.change_observers: list[Callable[[GraphChange], None]] = [self._leases.observe_change]
+        self.change_observers: list[Callable[[GraphChange], None]] = [self.leases.observe_change]
         self.catch_up_epoch: int | None = None
         """While this replica copies a leased record of this epoch, it refuses the epoch's Accepts."""
         self.leader_epoch: int | None = None
@@ -281,9 +281,9 @@ class Replica:
     def _update_leases(self, query: Query) -> None:
         now = asyncio.get_running_loop().time()
         if query.starts_lease and not self._has_secret_blobs:
-            self._leases.start_lease(self.record.position, now, self.free_bytes)
+            self.leases.start_lease(self.record.position, now, self.free_bytes)
         if query.leased_position is not None:
-            self._leases.renew_lease(query.leased_position, now)
+            self.leases.renew_lease(query.leased_position, now)
 
     def _is_excluded(self, epoch: int) -> bool:
         return self.membership.get_epoch_owner(epoch) in self.record.exclusion.node_ids
@@ -350,7 +350,7 @@ class Replica:
             is_expired = asyncio.get_running_loop().time() >= self._write_error_expiry_time
             if is_expired and not self.fetcher.is_downloading:
                 self.write_error = None
-        self._leases.expire_leases(asyncio.get_running_loop().time(), self.free_bytes)
+        self.leases.expire_leases(asyncio.get_running_loop().time(), self.free_bytes)
 
     @contextmanager
     def _note_write_error(self, duration_seconds: float = math.inf) -> Iterator[None]:
@@ -362,6 +362,7 @@ class Replica:
             if self.write_error is None or expiry_time > self._write_error_expiry_time:
                 self._write_error_expiry_time = expiry_time
             self.write_error = error.strerror or str(error)
+            self.leases.end_leases()  # Their blobs may take the space of this write.
             raise
 
     def _observe_leader(self, epoch: int) -> None:
@@ -559,7 +560,7 @@ class Replica:
             return False
         if self._prefetched_blobs.get(digest, 0.0) > asyncio.get_running_loop().time():
             return True
-        if self._leases.is_leased(digest):
+        if self.leases.is_leased(digest):
             return True
         is_graph_known = self.is_recovered and not self.live_blobs.unread_indexes
         return not is_graph_known or digest in self.live_blobs or digest in self._incoming_links

@@ -63,6 +63,7 @@ class ReplicationService:
         self._network = HttpNetwork(node, self.blobs)
         has_secret_blobs = config.role == "key_holder"
         self._replica = Replica(membership, disk, self._network, has_secret_blobs=has_secret_blobs)
+        self.leases = self._replica.leases
         self._garbage = GarbageCollector(self._replica, disk, self.blobs, has_secret_blobs=has_secret_blobs)
         self._scrubber = Scrubber(self._replica, disk, self.blobs)
         self._commit_file = CommitFile(self._replica, disk, config.data_directory)
@@ -103,7 +104,8 @@ class ReplicationService:
         return await self._participant.acquire_leadership()
 
     async def report_disk_failure(self, error: OSError) -> None:
-        """Resign, if this node leads."""
+        """End the leases, whose blobs may fill the disk, and resign if this node leads."""
+        self.leases.end_leases()
         await self._participant.report_disk_failure(error)
 
     @property

@@ -42,6 +42,7 @@ class Machine:
         self.is_disk_full = False
         self.max_blob_count = None
         self.is_collecting_garbage = True
+        self._released_blobs = set()
         self.record_write_delay_seconds = 0.0
         self.is_damaged = True
         """From the first start or the disk's damage until the replica has recovered, with intact blobs."""
@@ -62,6 +63,12 @@ class Machine:
         self.start_checked_task(self._write_forever(disk))
         self.start_checked_task(self._read_forever())
         self.start_checked_task(self._maintain_disk(replica))
+
+    def track_released_blobs(self):
+        """Delete every blob that this process releases, also one that was live at no garbage collection."""
+        self.participant.replica.change_observers.append(
+            lambda change: self._released_blobs.update(change.released)
+        )
 
     async def _wait_for_random_turn(self):
         """Without the order of the membership, any replica can win, and several candidates compete."""
@@ -123,12 +130,13 @@ class Machine:
 
         async def delete_released_blobs():
             nonlocal previous_blobs
-            for digest in (*previous_blobs, *sorted(replica.superseded_blobs)):
+            self._released_blobs.intersection_update(self.image.blobs)
+            for digest in (*previous_blobs, *sorted(replica.superseded_blobs | self._released_blobs)):
                 if replica.is_blob_needed(digest) or not self.is_collecting_garbage:
                     continue
                 if self.image.blobs.pop(digest, None) and digest in replica.superseded_blobs:
                     self.cluster.check_superseded_blob(self, digest)
-            leased_blobs = filter(replica._leases.is_leased, previous_blobs)
+            leased_blobs = filter(replica.leases.is_leased, previous_blobs)
             previous_blobs = list(dict.fromkeys([*leased_blobs, *replica.live_blobs]))
 
         while True:

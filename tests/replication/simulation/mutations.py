@@ -164,6 +164,7 @@ LEASE_MUTATIONS = {
     "lease_never_expires": Mutation(BlobLeases, "expire_leases", "now < lease.expiry_time", "True"),
     "lease_keeps_later_blobs": Mutation(BlobLeases, "observe_change", " - lease.later_blobs", ""),
     "lease_ignores_free_space": Mutation(BlobLeases, "expire_leases", "free_bytes is None", "True"),
+    "lease_ignores_write_errors": Mutation(BlobLeases, "end_leases", "self._leases, {}", "{}, self._leases"),
     "lease_keeps_secret_blobs": Mutation(Replica, "_update_leases", "not self._has_secret_blobs", "True"),
 }
 

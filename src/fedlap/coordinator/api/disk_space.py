@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import MAX_SUBMISSION_SIZE_BYTES
 from fedlap.protocol.privacy import STRIPE_COUNT
+from fedlap.replication.storage.blob_leases import BlobLeases
 from fedlap.runtime.node import NodeContext
 from fedlap.transport.server import create_response, read_message
 
@@ -27,16 +29,23 @@ _RESERVED_PATCH_COUNT = 16
 _MIN_PATCH_SPACE_SHARE = 0.75
 _MASTER_BYTES_PER_PARAMETER = 4
 _PEER_TIMEOUT_SECONDS = 2.0
+DELETION_TIMEOUT_SECONDS = 8.0
+"""Each replica's garbage collector runs every 2 s."""
+POLL_SECONDS = 0.2
 
 
 class SpaceRequest(Message, frozen=True):
     blob_sizes: dict[Digest, Count]
+    ends_leases: bool = False
+    """A check has failed, so the coordinator keeps no more blobs for a recovering peer."""
 
 
 class SpaceReply(Message, frozen=True):
     free_bytes: int
     missing_bytes: int
     """The total size of the requested blobs that the coordinator lacks."""
+    awaits_deletion: bool = False
+    """A lease that kept blobs has ended within DELETION_TIMEOUT_SECONDS, so `free_bytes` may still rise."""
 
 
 def estimate_working_bytes(job: JobDescriptor, stored_master_blocks: Mapping[int, str]) -> int:
@@ -81,9 +90,11 @@ def find_space_shortage(
 
 
 class DiskSpace:
-    def __init__(self, node: NodeContext, blobs: LocalBlobs) -> None:
+    def __init__(self, node: NodeContext, blobs: LocalBlobs, leases: BlobLeases) -> None:
         self._node = node
         self._blobs = blobs
+        self._leases = leases
+        self._deletion_deadline = -math.inf
         self.replication_lock = asyncio.Lock()
         """Held from a model's last check to the end of its replication, so that no space is counted twice."""
         self.routes = [web.post(SPACE_PATH, self._handle_request)]
@@ -100,15 +111,44 @@ class DiskSpace:
         The space of `surplus_jobs` counts as free.
         """
         surplus_bytes = await asyncio.to_thread(self._measure_surplus, state, surplus_jobs, blob_sizes)
-        replies = {
-            node_id: replace(reply, free_bytes=reply.free_bytes + surplus_bytes)
-            for node_id, reply in (await self._query_coordinators(SpaceRequest(blob_sizes))).items()
-        }
-        await self._require_space(replies, state, estimate_working_bytes(job, {}))
+
+        async def query_space(ends_leases: bool) -> dict[str, SpaceReply]:
+            replies = await self._query_coordinators(SpaceRequest(blob_sizes, ends_leases))
+            return {
+                node_id: replace(reply, free_bytes=reply.free_bytes + surplus_bytes)
+                for node_id, reply in replies.items()
+            }
+
+        await self._reclaim_space(query_space, state, estimate_working_bytes(job, {}))
+
+    async def update_lease_reserve(self, state: ServiceState) -> None:
+        """Call this for each record, so that a lease ends before a commit of `state` lacks space."""
+        if self._leases.has_leases:
+            self._leases.reserve_bytes = await self._compute_reserve(state, _RESERVED_PATCH_COUNT)
+
+    async def _reclaim_space(
+        self,
+        query_space: Callable[[bool], Awaitable[dict[str, SpaceReply]]],
+        state: ServiceState,
+        working_bytes: int,
+    ) -> None:
+        """Like `_require_space`, but before a refusal, end the leases and wait for their blobs' deletion."""
+        with contextlib.suppress(ConflictError):
+            return await self._require_space(await query_space(False), state, working_bytes)
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + DELETION_TIMEOUT_SECONDS
+        while True:
+            replies = await query_space(True)
+            try:
+                return await self._require_space(replies, state, working_bytes)
+            except ConflictError:
+                if loop.time() >= deadline or not any(reply.awaits_deletion for reply in replies.values()):
+                    raise
+            await asyncio.sleep(POLL_SECONDS)
 
     async def _query_coordinators(self, request: SpaceRequest) -> dict[str, SpaceReply]:
         config = self._node.config
-        replies = {config.node_id: await asyncio.to_thread(self._measure_space, request)}
+        replies = {config.node_id: await self._answer_request(request)}
 
         async def ask_peer(node_id: str, url: str) -> None:
             with contextlib.suppress(FedlapError):
@@ -133,8 +173,12 @@ class DiskSpace:
 
     async def require_local_space(self, state: ServiceState, size_bytes: int) -> None:
         """Raise ConflictError unless this coordinator can write `size_bytes`."""
-        reply = SpaceReply(await asyncio.to_thread(self._measure_free_bytes), size_bytes)
-        await self._require_space({self._node.config.node_id: reply}, state, 0)
+
+        async def query_space(ends_leases: bool) -> dict[str, SpaceReply]:
+            reply = await self._answer_request(SpaceRequest({}, ends_leases))
+            return {self._node.config.node_id: replace(reply, missing_bytes=size_bytes)}
+
+        await self._reclaim_space(query_space, state, 0)
 
     async def can_commit_record(self) -> bool:
         """Return whether no disk is known to be full, or else this coordinator and a majority have space."""
@@ -198,6 +242,13 @@ class DiskSpace:
         missing_bytes = sum(size for digest, size in request.blob_sizes.items() if not has_blob(digest))
         return SpaceReply(self._measure_free_bytes(), missing_bytes)
 
+    async def _answer_request(self, request: SpaceRequest) -> SpaceReply:
+        now = asyncio.get_running_loop().time()
+        if request.ends_leases and self._leases.end_leases():
+            self._deletion_deadline = now + DELETION_TIMEOUT_SECONDS
+        reply = await asyncio.to_thread(self._measure_space, request)
+        return replace(reply, awaits_deletion=now < self._deletion_deadline)
+
     async def _handle_request(self, request: web.Request) -> web.Response:
         message = await read_message(request, SpaceRequest, MAX_SUBMISSION_SIZE_BYTES)
-        return create_response(await asyncio.to_thread(self._measure_space, message))
+        return create_response(await self._answer_request(message))

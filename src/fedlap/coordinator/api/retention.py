@@ -9,15 +9,12 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from fedlap.coordinator.api.disk_space import DELETION_TIMEOUT_SECONDS, POLL_SECONDS
 from fedlap.coordinator.state.service_state import JobRecord, ServiceState, list_expired_ids
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.accountability import Actor
 from fedlap.protocol.errors import ConflictError, FedlapError, UnavailableError
 from fedlap.protocol.operator_messages import JobSubmission
-
-_DELETION_TIMEOUT_SECONDS = 8.0
-"""Each replica's garbage collector runs every 2 s."""
-_POLL_SECONDS = 0.2
 
 
 @dataclass
@@ -84,5 +81,5 @@ class Retention:
 
         if self.list_surplus_jobs(store.state, kind) and not await has_space():
             await asyncio.shield(commit_deletion())
-        while time.monotonic() < self._deletion_time + _DELETION_TIMEOUT_SECONDS and not await has_space():
-            await asyncio.sleep(_POLL_SECONDS)
+        while time.monotonic() < self._deletion_time + DELETION_TIMEOUT_SECONDS and not await has_space():
+            await asyncio.sleep(POLL_SECONDS)

@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from fedlap.coordinator.state.encoding import StateCodec
-from fedlap.coordinator.state.service_state import JobRecord
+from fedlap.coordinator.state.service_state import JobRecord, ServiceState
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
@@ -41,12 +41,16 @@ class LocalBlobs(ReplicaBlobs):
         self._working_blobs: tuple[bytes | None, set[str]] = None, set()
         """A payload, and the working blobs of its jobs."""
 
-    async def follow_records(self) -> None:
+    async def follow_records(
+        self, observe_state: Callable[[ServiceState], Awaitable[None]] | None = None
+    ) -> None:
         """Decode every record of the replica, so that a takeover reads no history."""
         while True:
             payload = self._replication.get_payload()
             try:
                 state = await self.codec.decode_state(payload)
+                if observe_state is not None:
+                    await observe_state(state)
             except (FedlapError, OSError) as error:
                 logger.warning("decoding the record failed and is retried: %s", error)
                 await asyncio.sleep(_RETRY_SECONDS)

@@ -25,6 +25,8 @@ class BlobLeases:
     def __init__(self) -> None:
         self._leases: dict[tuple[int, int], _Lease] = {}
         """By the position of the leased record."""
+        self.reserve_bytes = 0
+        """The space that the next commits need. Every lease ends when `free_bytes` falls below it."""
 
     def start_lease(self, position: tuple[int, int], now: float, free_bytes: int | None) -> None:
         """`position` must be that of the current record."""
@@ -40,8 +42,20 @@ class BlobLeases:
         self._leases = {
             position: lease
             for position, lease in self._leases.items()
-            if now < lease.expiry_time and (free_bytes is None or free_bytes >= lease.min_free_bytes)
+            if now < lease.expiry_time
+            and (free_bytes is None or free_bytes >= max(lease.min_free_bytes, self.reserve_bytes))
         }
+        if not self._leases:
+            self.reserve_bytes = 0
+
+    @property
+    def has_leases(self) -> bool:
+        return bool(self._leases)
+
+    def end_leases(self) -> bool:
+        """Return whether a lease kept any blob."""
+        leases, self._leases = self._leases, {}
+        return any(lease.released_blobs for lease in leases.values())
 
     def observe_change(self, change: GraphChange) -> None:
         for lease in self._leases.values():
