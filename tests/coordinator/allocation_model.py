@@ -59,6 +59,8 @@ class ModelJob:
     eligibility: dict = field(default_factory=dict)
     round_count: float = math.inf
     load_seconds: float = TICK_SECONDS
+    client_load_seconds: dict = field(default_factory=dict)
+    """By client id, instead of load_seconds."""
     faults: dict = field(default_factory=dict)
     """By client id."""
 
@@ -211,7 +213,8 @@ class ModelFleet:
             client.declined_job_ids += (job.job_id,)
             job.withdraw_client(key)
         elif client.loaded_job_id != job.job_id:
-            seconds = math.inf if fault in ("hung_load", "deadlocked_load") else job.load_seconds
+            load_seconds = job.client_load_seconds.get(key, job.load_seconds)
+            seconds = math.inf if fault in ("hung_load", "deadlocked_load") else load_seconds
             client.call, client.loaded_job_id, client.trained_round = (
                 (job, None, self.now + seconds),
                 None,

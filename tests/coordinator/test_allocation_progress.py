@@ -118,3 +118,70 @@ def test_the_highest_priority_gets_scarce_clients_however_long_its_load(seed):
     fleet.run_for(600)
     assert measure_max_gap(urgent, urgent.commit_times[0]) <= 2 * TICK_SECONDS
     assert len(background.commit_times) <= version_count + 1
+
+
+def start_background_job(generator, min_count, client_count, **fields):
+    """Return the fleet, and a job that has committed."""
+    fleet = ModelFleet(client_count, generator)
+    background = fleet.add_job(min_count=min_count, **{"cohort_size": min_count} | fields)
+    fleet.run_for(30)
+    return fleet, background
+
+
+@pytest.mark.xfail(strict=True, reason="a slow load is recorded as a failure")
+def test_an_urgent_job_replaces_clients_that_go_offline_during_its_load(seed):
+    generator = random.Random(seed)
+    min_count, load_seconds = generator.randint(2, 5), generator.uniform(60, 280)
+    fleet, _ = start_background_job(generator, min_count, 2 * min_count)
+    urgent = fleet.add_job(min_count=min_count, cohort_size=min_count, priority=10, load_seconds=load_seconds)
+    fleet.run_for(generator.uniform(45, load_seconds - 10))
+    for key in urgent.clients:
+        fleet.clients[key].is_online = False
+    assert fleet.run_until(lambda: urgent.commit_times, load_seconds + 60)
+
+
+@pytest.mark.xfail(strict=True, reason="a slow load is recorded as a failure")
+def test_a_slow_load_costs_a_job_no_share_of_the_clients(seed):
+    generator = random.Random(seed)
+    load_seconds = generator.uniform(70, 500)
+    fleet, _ = start_background_job(generator, 2, 16, cohort_size=12, priority=0.1)
+    urgent = fleet.add_job(min_count=2, cohort_size=12, priority=10, load_seconds=load_seconds)
+    load_count = 1 if load_seconds < 280 else 2
+    assert fleet.run_until(lambda: len(urgent.list_ready_ids()) >= 12, load_count * (load_seconds + 60))
+
+
+@pytest.mark.xfail(strict=True, reason="a slow load is recorded as a failure")
+def test_a_job_with_fast_and_slow_loads_leaves_a_healthy_job_its_minimum(seed):
+    generator = random.Random(seed)
+    min_count, load_seconds = generator.randint(2, 5), generator.uniform(50, 280)
+    fleet, background = start_background_job(generator, min_count, 2 * min_count)
+    idle_ids = sorted(fleet.clients.keys() - background.clients.keys())
+    urgent = fleet.add_job(
+        min_count=min_count,
+        cohort_size=min_count,
+        priority=2,
+        load_seconds=load_seconds,
+        client_load_seconds=dict.fromkeys(idle_ids[: generator.randrange(1, min_count)], 10),
+    )
+    assert fleet.run_until(lambda: urgent.commit_times, load_seconds + 60)
+    assert measure_max_gap(background, 30) <= 2 * TICK_SECONDS
+
+
+@pytest.mark.xfail(strict=True, reason="a slow load is recorded as a failure")
+def test_slow_jobs_that_run_in_turn_need_one_load_each(seed):
+    generator = random.Random(seed)
+    min_count, load_seconds = generator.randint(2, 5), generator.uniform(70, 280)
+    fleet, fields = ModelFleet(min_count, generator), {"load_seconds": load_seconds, "round_count": 5}
+    jobs = [fleet.add_job(min_count=min_count, cohort_size=min_count, **fields) for _ in range(3)]
+    for job in jobs:
+        assert fleet.run_until(lambda job=job: len(job.commit_times) == 5, load_seconds + 60)
+
+
+def test_three_slow_jobs_start_within_two_loads_if_the_clients_suffice_for_all_minima(seed):
+    generator, jobs = random.Random(seed), []
+    min_count, load_seconds = generator.randint(2, 5), generator.uniform(70, 140)
+    fleet = ModelFleet(3 * min_count, generator)
+    for _ in range(3):
+        jobs.append(fleet.add_job(min_count=min_count, cohort_size=2 * min_count, load_seconds=load_seconds))
+        fleet.run_for(10)
+    assert fleet.run_until(lambda: all(job.commit_times for job in jobs), 2 * load_seconds + 30)
