@@ -26,7 +26,6 @@ def list_violated_promises(download_time, block=0, earlier_training_time=1.0):
     return [violation.promise for violation in check_resyncs(ledger, history)]
 
 
-@pytest.mark.xfail(strict=True, reason="the audit requires a second resync for one update")
 def test_resync_of_a_restarted_phone_may_finish_before_the_answer_to_its_query():
     assert list_violated_promises(ANSWER_TIME - 0.1) == []
 

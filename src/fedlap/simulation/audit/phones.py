@@ -87,8 +87,13 @@ def check_checksums(ledger: Ledger, history: History) -> Iterator[Violation]:
 
 
 def check_resyncs(ledger: Ledger, history: History) -> Iterator[Violation]:
-    """After a "stale" answer, a phone must download that block in full before it starts another round."""
+    """After a "stale" answer, a phone must download that block in full before it starts another round.
+
+    A restarted phone resumes its resync while it queries the update's outcome, and either may finish first.
+    So a download before the answer counts if it follows the update's creation and the last round's start.
+    """
     pending_blocks: dict[str, set[int]] = defaultdict(set)
+    download_times: dict[str, dict[int | None, float]] = defaultdict(dict)
     events = chain[tuple[float, UploadAnswered | DownloadFinished | PresenceChanged | RoundTrained]](
         ((item.time, item) for item in history.get_records(UploadAnswered) if item.status == "stale"),
         ((item.time, item) for item in history.get_records(DownloadFinished) if item.full_block is not None),
@@ -96,11 +101,15 @@ def check_resyncs(ledger: Ledger, history: History) -> Iterator[Violation]:
         ((item.start_time, item) for item in history.get_records(RoundTrained)),
     )
     for _, record in sorted(events, key=lambda event: event[0]):
-        blocks = pending_blocks[record.client_id]
+        blocks, times = pending_blocks[record.client_id], download_times[record.client_id]
         if isinstance(record, UploadAnswered):
-            blocks.add(ledger.job.schedule[record.round - 1])
+            block = ledger.job.schedule[record.round - 1]
+            update = ledger.updates.get((record.client_id, record.digest))
+            if update is None or times.get(block, -math.inf) < update.time:
+                blocks.add(block)
         elif isinstance(record, DownloadFinished):
             blocks -= {record.full_block}
+            times[record.full_block] = record.time
         else:
             if blocks and isinstance(record, RoundTrained):
                 yield Violation(
@@ -109,6 +118,7 @@ def check_resyncs(ledger: Ledger, history: History) -> Iterator[Violation]:
                     f"without a resync of blocks {sorted(blocks)}",
                 )
             blocks.clear()
+            times.clear()
 
 
 def check_refused_updates(
