@@ -161,9 +161,6 @@ def observe_event(event):
     start_event.set()
     shutdown_event.wait()
 def run_application():
-    if sys.argv[3] == "late":
-        start_event.set()
-        threading.main_thread().join()
     profile = load_access_profile(Path(sys.argv[1]))
     run_client(profile, Path(sys.argv[2]), TinyTrainer(), stop_after_job=True, observer=observe_event)
     print("finished")
@@ -177,16 +174,19 @@ if sys.argv[3] != "daemon":
 """
 
 
-async def run_background_client(job: TinyJob, mode: str) -> subprocess.CompletedProcess[str]:
+async def run_background_client(
+    job: TinyJob, mode: str = "", program: str = BACKGROUND_CLIENT_PROGRAM
+) -> subprocess.CompletedProcess[str]:
     device, peer = job.create_devices()
     write_access_profile(path := job.directory / "device.toml", device.profile)
-    command = [sys.executable, "-c", BACKGROUND_CLIENT_PROGRAM, path, device.directory, mode]
+    command = [sys.executable, "-c", program, path, device.directory, mode]
     async with run_devices(peer):
         return await asyncio.to_thread(
             subprocess.run, command, check=True, capture_output=True, text=True, timeout=300
         )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="executors shut down first")
 @pytest.mark.parametrize("mode", ["thread", "executor"])
 async def test_client_on_a_non_daemon_thread_outlives_the_main_thread(job: TinyJob, mode: str) -> None:
     await job.submit_job(rounds=2)
@@ -199,23 +199,57 @@ async def test_client_on_a_daemon_thread_ends_with_the_main_thread(job: TinyJob)
     assert (await run_background_client(job, "daemon")).stdout == ""
 
 
-async def test_client_that_starts_after_the_main_thread_has_ended_names_the_remedy(job: TinyJob) -> None:
-    assert "call join() on the client's thread" in (await run_background_client(job, "late")).stderr
-
-
-# The child runs the exit hooks, as a worker of PyTorch's DataLoader does.
-FORKING_PROGRAM = """
-import asyncio, multiprocessing, threading
-from fedlap.client.interpreter_shutdown import delay_interpreter_shutdown
-@delay_interpreter_shutdown()
-async def run_child():
-    (process := multiprocessing.get_context("fork").Process(target=int, daemon=True)).start()
-    process.join(120)
-    print(process.exitcode)
-(thread := threading.Thread(target=asyncio.run, args=(run_child(),))).start()
-thread.join()
+# The client starts before the main thread returns, and is cancelled when that thread has ended.
+CANCELLED_CLIENT_PROGRAM = """
+import asyncio, sys, threading
+from pathlib import Path
+from fedlap.client import load_access_profile, serve_client
+from tests.support.trainer import TinyTrainer
+async def run_application():
+    profile = load_access_profile(Path(sys.argv[1]))
+    client = serve_client(profile, Path(sys.argv[2]), TinyTrainer(), observer=lambda _: start_event.set())
+    task = asyncio.create_task(client)
+    while threading.main_thread().is_alive():
+        await asyncio.sleep(0.01)
+    task.cancel()
+    await asyncio.gather(task, return_exceptions=True)
+    print("cancelled")
+start_event = threading.Event()
+threading.Thread(target=asyncio.run, args=(run_application(),)).start()
+start_event.wait()
 """
 
 
-def test_forked_child_does_not_wait_for_the_client_of_its_parent() -> None:
-    assert subprocess.check_output([sys.executable, "-c", FORKING_PROGRAM], text=True, timeout=300) == "0\n"
+async def test_client_thread_observes_the_end_of_the_main_thread(job: TinyJob) -> None:
+    await job.submit_job(rounds=10_000)
+    assert (await run_background_client(job, program=CANCELLED_CLIENT_PROGRAM)).stdout == "cancelled\n"
+
+
+# The step blocks in native code until the connections are closed.
+EXIT_DURING_STEP_PROGRAM = """
+import os, sys, threading
+from pathlib import Path
+from fedlap.client import load_access_profile, run_client
+from fedlap.transport.http_client import HttpClient
+from tests.support.trainer import TinyTrainer
+step_event, close_lock, close_http = threading.Event(), threading.Lock(), HttpClient.__aexit__
+close_lock.acquire()
+async def record_close(http, *arguments):
+    await close_http(http, *arguments)
+    os.write(1, b"closed")
+    close_lock.release()
+class BlockedTrainer(TinyTrainer):
+    def train_step(self):
+        step_event.set()
+        return close_lock.acquire()
+HttpClient.__aexit__ = record_close
+arguments = (load_access_profile(Path(sys.argv[1])), Path(sys.argv[2]), BlockedTrainer())
+threading.Thread(target=run_client, args=arguments, daemon=True).start()
+step_event.wait()
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED: the exit handler waits with open connections")
+async def test_exit_closes_the_connections_of_a_daemon_client_during_its_step(job: TinyJob) -> None:
+    await job.submit_job(rounds=2, privacy_epsilon=8.0, round_seconds=600)
+    assert (await run_background_client(job, program=EXIT_DURING_STEP_PROGRAM)).stdout == "closed"

@@ -13,7 +13,6 @@ from fedlap.client.client import Client
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.device import AttributeValues, TaskEndHook
 from fedlap.client.interfaces import Availability
-from fedlap.client.interpreter_shutdown import delay_interpreter_shutdown
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import Trainer
 from fedlap.codec.warm_up import compile_kernels
@@ -24,7 +23,6 @@ from fedlap.transport.http_client import HttpClient, create_client_context
 logger = logging.getLogger(__name__)
 
 
-@delay_interpreter_shutdown()
 async def serve_client(
     profile: AccessProfile | Bootstrap,
     directory: Path,
@@ -43,7 +41,7 @@ async def serve_client(
     With stop_after_job, return once the final version of a job that invited this client is installed.
     suspension_seconds is the longest time for which the system may suspend the process during a catch-up.
     The operator sees `attributes`, such as {"locale": "de-DE"}, so they must not derive from chats.
-    On a non-daemon thread it outlives the main thread, but must start before that thread ends.
+    On another thread, the main thread must join it, because Python shuts down executors when that one ends.
     """
     directory, renewer = directory.absolute(), None
     if isinstance(profile, Bootstrap):
