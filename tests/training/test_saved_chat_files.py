@@ -4,6 +4,8 @@ import json
 import math
 import os
 from collections import Counter
+from datetime import UTC, datetime
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -200,3 +202,21 @@ def test_selection_of_a_period_does_not_depend_on_earlier_selections(tmp_path):
         chat_file.select_periods(("2026-03",))
 
     assert chat_files[0].index["is_held_out"].tolist() == chat_files[1].index["is_held_out"].tolist() != []
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED: each day has its own frequent openings")
+def test_opening_stays_frequent_on_later_days_of_a_private_job(tmp_path, monkeypatch):
+    chat_file = ChatFile(path := write_common_opening_chats(tmp_path / "chats"))
+
+    def select_month(month):
+        unix_seconds = datetime(2026, month, 20, tzinfo=UTC).timestamp()
+        monkeypatch.setattr(files, "time", SimpleNamespace(time=lambda: unix_seconds))
+        chat_file.skip_future_chats(True)
+        chat_file.refresh_index()
+        return chat_file.index["is_held_out"].tolist()
+
+    assert select_month(3) == [0] * 9
+    truncate_file(path, 3)
+
+    assert select_month(3) == select_month(4) == [-1] * 3
+    assert select_month(1) == [1] * 3  # After a clock step, the chats of later days must have no effect.

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedlap.coordinator.leader import _describe_phase
 from fedlap.coordinator.state.service_state import ServiceState, control_job, start_queued_jobs
 from fedlap.coordinator.upgrade import complete_job_records
 from tests.coordinator.jobs import create_job
@@ -59,3 +60,15 @@ async def test_continuation_of_the_last_version_starts():
 async def test_explicit_version_of_this_release_or_of_an_ended_origin_starts(fields):
     state = finish_origin(await load_state(("b", "a@1"), **fields))
     assert list_phases(state) == ["finished", "running"]
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED: the remedy always names the origin")
+async def test_remedy_names_no_origin_that_has_only_an_early_version():
+    state = finish_origin(await load_state(("b", "a@1"), ("c", "b@0"), ("d", "c@0")))
+    assert "submit again --from a and cancel it" in _describe_phase(state.get_job("b"), state)[1]
+
+    for origin_id, job_id in ("bc", "cd"):
+        state = apply_action(state, origin_id, "cancel")
+        reason_code, reason = _describe_phase(state.get_job(job_id), state)
+        assert reason_code == "unconfirmed_origin" and f"{origin_id}@0, which is a@1" in reason
+        assert f"--from the job that replaced {origin_id} (without one, --from a)" in reason
