@@ -62,7 +62,6 @@ async def test_explicit_version_of_this_release_or_of_an_ended_origin_starts(fie
     assert list_phases(state) == ["finished", "running"]
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: the remedy always names the origin")
 async def test_remedy_names_no_origin_that_has_only_an_early_version():
     state = finish_origin(await load_state(("b", "a@1"), ("c", "b@0"), ("d", "c@0")))
     assert "submit again --from a and cancel it" in _describe_phase(state.get_job("b"), state)[1]

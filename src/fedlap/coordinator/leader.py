@@ -274,6 +274,21 @@ def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:
     )
 
 
+def _describe_unconfirmed_origin(job: JobRecord, state: ServiceState) -> str:
+    """An origin that ended at version 0 has only its own origin's version, so --from must not name it."""
+    first = job
+    while (origin := state.find_job(first.origin_id or "")) and origin.latest_version == 0 and origin.origin:
+        first = origin
+    version, source = job.origin, job.origin_id
+    if first is not job:
+        version = f"{job.origin}, which is {first.origin},"
+        source = f"the job that replaced {job.origin_id} (without one, --from {first.origin_id})"
+    return (
+        f"release 0.5.0 queued it from {version} before that job ended, so it may omit later rounds; "
+        f"resume it to start from that version, or submit again --from {source} and cancel it"
+    )
+
+
 def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     if job.phase == "paused" and job.divergence_reason:
         advice = (
@@ -290,11 +305,7 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
             "returned, else cancel it and submit --from it",
         )
     if job.phase == "paused" and job.is_origin_unconfirmed:
-        return (
-            "unconfirmed_origin",
-            f"release 0.5.0 queued it from {job.origin} before that job ended, so it may omit later rounds; "
-            f"resume it to start from that version, or submit again --from {job.origin_id} and cancel it",
-        )
+        return "unconfirmed_origin", _describe_unconfirmed_origin(job, state)
     if job.phase == "finished" and job.spec.kind == "evaluation":
         return "finished", "; ".join(job.quality.list_clauses())
     if job.phase == "finished":
