@@ -249,7 +249,6 @@ step_event.wait()
 """
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: the exit handler waits with open connections")
 async def test_exit_closes_the_connections_of_a_daemon_client_during_its_step(job: TinyJob) -> None:
     await job.submit_job(rounds=2, privacy_epsilon=8.0, round_seconds=600)
     assert (await run_background_client(job, program=EXIT_DURING_STEP_PROGRAM)).stdout == "closed"

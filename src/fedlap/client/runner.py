@@ -1,6 +1,8 @@
 """Entry points for programs that run one client with a Trainer."""
 
 import asyncio
+import atexit
+import contextlib
 import logging
 from pathlib import Path
 
@@ -21,6 +23,24 @@ from fedlap.transport.config import AccessProfile
 from fedlap.transport.http_client import HttpClient, create_client_context
 
 logger = logging.getLogger(__name__)
+
+# It exceeds the time for which the exit handler of worker_thread waits for a trainer's call.
+_EXIT_DELAY_SECONDS = 60.0
+
+
+async def _wait_for_interpreter_exit(exit_event: asyncio.Event) -> None:
+    """Set `exit_event` at the interpreter's exit, before the handler that waits for the trainer's call."""
+    loop = asyncio.get_running_loop()
+
+    @atexit.register  # Handlers run in reverse order, and that of worker_thread is registered on import.
+    def notify_loop() -> None:
+        with contextlib.suppress(RuntimeError):  # The application has closed the loop.
+            loop.call_soon_threadsafe(exit_event.set)
+
+    try:
+        await exit_event.wait()
+    finally:
+        atexit.unregister(notify_loop)
 
 
 async def serve_client(
@@ -47,7 +67,7 @@ async def serve_client(
     if isinstance(profile, Bootstrap):
         renewer = ProfileRenewer(profile, directory)
         profile, refresh_token = await renewer.load_profile(), renewer.renew_profile
-    tokens = TokenSource(profile.token, refresh_token)
+    tokens, exit_event = TokenSource(profile.token, refresh_token), asyncio.Event()
     await asyncio.to_thread(compile_kernels)
     with DiskStore(directory) as store, TrainerLearner(trainer, store) as learner:
         try:
@@ -66,8 +86,13 @@ async def serve_client(
                     attributes=attributes,
                     get_task_end_time=get_task_end_time,
                 )
-                run = client.run(stop_after_job)
-                await (run_until_first_exit(run, renewer.renew_continuously(tokens)) if renewer else run)
+                renewals = [renewer.renew_continuously(tokens)] if renewer else []
+                await run_until_first_exit(
+                    client.run(stop_after_job), *renewals, _wait_for_interpreter_exit(exit_event)
+                )
+            if exit_event.is_set():
+                # The process ends first. The executors are shut down, so the cleanup below would raise.
+                await asyncio.sleep(_EXIT_DELAY_SECONDS)
         finally:
             # A running step can take a minute, and the event loop may be the application's. The
             # connections are already closed, because the operator would see when that step ends.
