@@ -24,7 +24,6 @@ class CountingTrainer(MeasuredTrainer):
         return self.stored_count
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: the count is awaited outside the schedule")
 @use_virtual_clock
 async def test_duration_of_a_count_does_not_depend_on_the_trainer(tmp_path):
     async with load_client(tmp_path, trainer := CountingTrainer(), privacy_epsilon=8.0) as client:

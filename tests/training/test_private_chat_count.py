@@ -49,7 +49,6 @@ def client(tmp_path, monkeypatch):
     trainer.unload_model()
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: a partial file counts as empty")
 @for_each_change
 def test_count_is_not_zero_during_a_save(client, change_file):
     client.job.load_trainer(client.trainer)
@@ -59,7 +58,6 @@ def test_count_is_not_zero_during_a_save(client, change_file):
     assert client.trainer.count_examples() == len(REPLIES)
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: a partial file counts as empty")
 @for_each_change
 @pytest.mark.parametrize("is_repeated", [False, True])
 def test_load_during_a_deletion_does_not_wait_and_the_next_count_is_zero(client, change_file, is_repeated):
@@ -83,7 +81,6 @@ def test_earlier_deletion_is_counted_without_a_wait(client, change_file):
     assert client.clock.elapsed_seconds == 0
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: a partial file counts as empty")
 def test_interruption_ends_the_wait_and_keeps_the_count(client):
     client.job.load_trainer(client.trainer)
     client.path.write_bytes(b"")
@@ -92,7 +89,6 @@ def test_interruption_ends_the_wait_and_keeps_the_count(client):
     assert client.trainer.count_examples() == len(REPLIES) and client.clock.elapsed_seconds < 0.1
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: the load indexes a changed file")
 def test_duration_of_the_load_includes_no_indexing_of_new_chats(client, monkeypatch):
     write_replies(client.path, [*REPLIES, "new"])
     monkeypatch.setattr(files, "open_lines", open_lines := Mock(wraps=files.open_lines))

@@ -204,7 +204,6 @@ def test_selection_of_a_period_does_not_depend_on_earlier_selections(tmp_path):
     assert chat_files[0].index["is_held_out"].tolist() == chat_files[1].index["is_held_out"].tolist() != []
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: each day has its own frequent openings")
 def test_opening_stays_frequent_on_later_days_of_a_private_job(tmp_path, monkeypatch):
     chat_file = ChatFile(path := write_common_opening_chats(tmp_path / "chats"))
 

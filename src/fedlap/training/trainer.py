@@ -21,6 +21,7 @@ from fedlap.protocol.work import EXAMPLE_TOKENS, TARGET_SHARE, count_round_token
 from fedlap.training.backend import BlockReader, ModelBackend, Values
 from fedlap.training.backend_choice import BackendOptions, open_backend
 from fedlap.training.chats.files import ChatFile
+from fedlap.training.chats.reply_counter import ReplyCounter
 from fedlap.training.dataset import ClientDataset
 from fedlap.training.encoding.client_encoder import ClientEncoder
 from fedlap.training.encoding.examples import Example
@@ -93,6 +94,7 @@ class ChatTrainer:
         self._backend_options = backend_options or BackendOptions()
         self._guard = MemorisationGuard(history_path)
         self._chat_file = ChatFile(Path(chat_path), client_id)
+        self._reply_counter, self._interrupt_event = ReplyCounter(self._chat_file), threading.Event()
         self._round: _Round | None = None
         self._encoder: ClientEncoder | None = None
         self._measured_job: JobDescriptor | None = None
@@ -103,6 +105,7 @@ class ChatTrainer:
     def load_model(self, job: JobDescriptor, asset_directory: Path, read_block: BlockReader) -> int:
         self._job = job
         self.unload_model()
+        self._interrupt_event = threading.Event()
         try:
             encoder = self._encoder = ClientEncoder(
                 asset_directory, job.spec.max_length, isolates_jinja=job.guarantee is not None
@@ -129,6 +132,8 @@ class ChatTrainer:
             self._step_meter = StepMeter(
                 job, self._time_synthetic_step, encoder.restart_seconds, self._packed_tokens
             )
+        if job.guarantee is not None and not job.spec.periods:
+            return self._reply_counter.estimate_count()
         return self.count_examples()
 
     def measure_steps(self) -> StepTimes:
@@ -163,6 +168,7 @@ class ChatTrainer:
 
     def interrupt_call(self) -> None:
         """End the running call as soon as possible. The model must then be loaded again."""
+        self._interrupt_event.set()
         if (encoder := self._encoder) is not None:
             encoder.close()
         if (backend := vars(self).get("backend")) is not None:
@@ -187,8 +193,7 @@ class ChatTrainer:
             return 1
         if self._job.guarantee is None and self._job.comparison is None:
             return self.dataset.count_examples()
-        self._chat_file.refresh_index()
-        return self._chat_file.count_replied_chats()
+        return self._reply_counter.count_chats(self._interrupt_event)
 
     def write_block(self, block: int, bits: BlockBits | Revision) -> None:
         self.backend.write_block(block, bits)

@@ -108,7 +108,14 @@ class TrainerLearner:
     async def count_examples(self) -> int | None:
         if self._schedule is not None and self._example_count:
             return self._example_count  # The thread may be busy. It updates the count after an empty round.
-        return await self._call_trainer(self._count_examples, self._blocks.trainer)
+        trainer = self._blocks.trainer
+        if not hasattr(trainer, "count_examples"):
+            return None
+        if self._schedule is None or self._job.guarantee is None:
+            await self._call_trainer(self._count_examples, trainer)
+        else:
+            await self._schedule.refresh_count(partial(self._count_examples, trainer))
+        return self._example_count
 
     async def unload_model(self) -> None:
         # Only a schedule hides the time and the errors of a call that follows a private round.
@@ -226,15 +233,13 @@ class TrainerLearner:
         cancel_event: threading.Event,
     ) -> RoundOutput:
         output = run_round(blocks, check_thread, references, plan, cancel_event)
-        if output.step_count == 0 and not blocks.is_shared:
+        if (output.step_count == 0 or self._example_count == 0) and not blocks.is_shared:
             self._count_examples(blocks.trainer)
         return output
 
-    def _count_examples(self, trainer: TrainerHandle) -> int | None:
-        if not hasattr(trainer, "count_examples"):
-            return None
-        self._example_count = int(trainer.count_examples())
-        return self._example_count
+    def _count_examples(self, trainer: TrainerHandle) -> None:
+        if hasattr(trainer, "count_examples"):
+            self._example_count = int(trainer.count_examples())
 
     async def _call_trainer(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.wrap_future(self._trainer_thread.submit(function, *arguments))

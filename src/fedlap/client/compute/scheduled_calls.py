@@ -62,6 +62,7 @@ class ScheduledCalls:
         self._probe: SpeedProbe | None = None
         """The one whose result is yet to be applied. Always None if `is_private`."""
         self._probe_call: Future[None] = Future()
+        self._count_call: Future[object] = Future()
         self._next_probe_time = time.monotonic() + probe_seconds / _MAX_PROBE_TIME_SHARE
         self._real_step_seconds = deque([0.0], maxlen=2)
         """The longest step of the last two rounds. It depends on the data, so it changes no public time."""
@@ -85,6 +86,13 @@ class ScheduledCalls:
         await sleep_until(end_time)
         if not is_queued:
             self._raise_error(self._call_count)
+
+    async def refresh_count(self, count: Callable[[], object]) -> None:
+        """`count` stores its own result, so a late one serves the next check-in."""
+        end_time = time.monotonic() + MARGIN_SECONDS
+        self._count_call.cancel()  # Counts must not accumulate behind a call that hangs.
+        self._count_call = self._submit_call(count)
+        await sleep_until(end_time)
 
     def compute_unload_end_time(self, unload_seconds: float) -> float:
         """The time also covers a running call and a probe."""

@@ -189,6 +189,10 @@ class ChatFile:
                     "" if index.size else ", so the client sends zeros",
                 )
         frequent_openings = self._frequent_openings[periods, self._first_skipped_day]
+        for (other_periods, day), openings in self._frequent_openings.items():
+            # The selection of a later day includes the chats of each earlier one.
+            if other_periods == periods and day is not None and day < (self._first_skipped_day or 0):
+                frequent_openings |= openings
         index["is_held_out"] = select_held_out_keys(index["held_out_key"], frequent_openings)
         self.index = index
 
@@ -202,6 +206,13 @@ class ChatFile:
     def count_replied_chats(self) -> int:
         """The count depends on no chat's date."""
         return int(np.count_nonzero(self._all_rows["reply_count"]))
+
+    def measure_unindexed_bytes(self) -> int:
+        """Return the size of the file if refresh_index would read it, and otherwise 0."""
+        with contextlib.suppress(OSError):
+            if self._read_signature() != self._signature:
+                return self._path.stat().st_size
+        return 0
 
     def refresh_index(self) -> None:
         """Index the file again if it has changed. An unreadable file has no chats."""

@@ -1,7 +1,9 @@
 """Detection of a save in place, which truncates a file and then writes it again."""
 
+import contextlib
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 # A file below this share of its previous size, and modified within _SAVE_IDLE_SECONDS, is still being saved.
@@ -36,3 +38,16 @@ class SaveMonitor:
             if self.cancel_event.wait(_POLL_SECONDS):
                 break
         self._expected_size_bytes = self._last_size_bytes
+
+    def is_recently_changed(self) -> bool:
+        """Return whether the file was written, replaced or deleted within _SAVE_TIMEOUT_SECONDS."""
+        for path in (self._path, self._path.parent):
+            with contextlib.suppress(OSError):
+                return time.time() - path.stat().st_ctime < _SAVE_TIMEOUT_SECONDS
+        return False
+
+    def wait_for_content(self, should_stop: Callable[[], bool]) -> None:
+        """Poll `should_stop` while a save may be in progress, for at most _SAVE_TIMEOUT_SECONDS."""
+        deadline = time.monotonic() + _SAVE_TIMEOUT_SECONDS
+        while not should_stop() and time.monotonic() < deadline and self.is_recently_changed():
+            time.sleep(_POLL_SECONDS)
