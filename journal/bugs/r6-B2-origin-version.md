@@ -26,6 +26,9 @@ The stored job cannot show whether its user wrote `@VERSION`: the command line o
 The descriptor cannot change, and a cancellation would harm an explicit version. So a job that 0.5.0 queued behind its origin leaves the queue paused, with the reason `unconfirmed_origin`, unless it starts from the origin's last version.
 A continuation of such a job's version 0 pauses too. `cluster status` reports it. `job resume` confirms the version, and a new `--from JOB` takes the last one.
 
+The printed remedy at first always named the origin, also one that ended at version 0 and so has only the early version (`unconfirmed_origin_remedy_keeps_early_version`, by a model tester).
+It now states which version that is, and names the origin's replacement, or else the nearest job that trained. That script passes.
+
 **Tests.** `tests/upgrade/test_queued_continuations.py`. The archive of `test_release_0_5_0.py` has such a job, so that test now asserts the pause and resumes it. The script passes.
 
 **Cost.** An explicit early version that 0.5.0 queued needs one `job resume`. The record has one more field.

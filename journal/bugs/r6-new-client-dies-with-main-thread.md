@@ -1,15 +1,16 @@
 # New: a client on a non-daemon thread died when the main thread ended
 
-**Found by** a model tester, with `client_thread_dies_with_main_thread`. The client raised "cannot schedule new futures after shutdown", and the process exited with 0.
+**Open.** **Found by** a model tester, with `client_thread_dies_with_main_thread`, which still fails. The client raises "cannot schedule new futures after shutdown", and the process exits with 0.
 
 **Cause.** Python shuts down every `ThreadPoolExecutor` before it joins the non-daemon threads. The store, the shipped trainer and `asyncio.to_thread` use them.
 
-**Fix.** On such a thread, `serve_client` registers an exit hook that runs before the executors' hook, and waits until the client has ended.
-A client that starts after the main thread has ended raises an error that says to join its thread. So does one whose `Thread.start()` is the program's last statement, if it loses that race.
+**Failed attempt.** `serve_client` registered a hook with the private `threading._register_atexit`, which ran before the executors' hook and waited until the client had ended.
+Those hooks run before the main thread is marked as ended. So an application that cancels its client once `main_thread().is_alive()` is false never exited, and Ctrl-C during `join()` no longer ended the process.
+A model tester found that with `client_thread_blocks_process_exit`. The hook is removed, and that script passes, also with `--interrupt`. No public hook runs that early.
 
-**Rejected.** Executors of the library's own would also start late. But a custom trainer's executor would still fail, and in a private job the client would then pay for zeros instead of ending.
-`Thread.join` as the hook would never return for an executor's worker.
+**Rejected.** With executors of the library's own, a custom trainer's executor would still fail, and in a private job the client would then pay for zeros instead of ending.
 
-**Tests.** The four tests at the end of `tests/client/test_shutdown.py`. The script passes.
+**Workaround.** The main thread joins the client's thread.
 
-**Cost.** `threading._register_atexit` is private, and exists since Python 3.9. No public hook runs that early. The process now stays until such a client ends, as for any non-daemon thread.
+**Tests.** In `tests/client/test_shutdown.py`, `test_client_on_a_non_daemon_thread_outlives_the_main_thread` is a strict xfail, and `test_client_thread_observes_the_end_of_the_main_thread` covers the regression.
+The two tests of the hook itself, its error at a late start and its behaviour in a forked child, were deleted with it.

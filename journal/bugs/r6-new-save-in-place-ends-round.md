@@ -13,7 +13,7 @@
 
 The last two do not depend on the wait. The memorisation guard never dropped a count.
 
-**Privacy.** The load and the count of a private job never wait. A wait in a round is a slow trainer call, which the schedule hides, and the round's cancel event ends it.
+**Privacy.** The load of a private job never waits. Its count [showed a save](r6-new-private-count-shows-save.md) at first. A wait in a round is a slow trainer call, which the schedule hides, and the round's cancel event ends it.
 
 **Tests.** `tests/training/test_saved_chat_files.py`. The script passes, with 120 steps in every round.
 With 25 openings and no wipe, `test_no_reply_is_both_trained_and_held_out` got its only held-out chats by deleting continuations of a frequent opening, which no longer holds out any. It now begins with one more file, which has three continuations per opening. Its assertions are unchanged.
