@@ -253,7 +253,10 @@ def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
         assert not check_range(job, add_levels(job, payload, levels))
     assert not check_range(job, add_levels(job, payload, np.ones(1), first_sum=0))
     statistics = generator.integers(0, 2 * half_ring, SET_WORD_COUNT)
-    assert not check_range(job, add_levels(job, payload, statistics, FIRST_STATISTICS_SUM))
+    # In a ring of 12 bits, up to 0.5% of the checks accept these few words.
+    payloads = (job.encode_update(np.zeros(2**16, np.float32))[0] for _ in range(200))
+    forged_payloads = (add_levels(job, item, statistics, FIRST_STATISTICS_SUM) for item in payloads)
+    assert sum(check_range(job, item) for item in forged_payloads) < 10
 
 
 @pytest.mark.parametrize(
@@ -288,8 +291,10 @@ def test_range_check_refuses_a_private_update_with_a_few_huge_values():
     header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key
     words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
     words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :: 2**16] = 2 ** (header.ring_bits - 2)
-    harmful = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
-    assert sum(check_range(job, harmful) for _ in range(40)) < 4
+    # About 0.6% pass. The checks of one commitment are not independent, so each update has its own mask.
+    contents = (replace(job.open_envelope(payload), mask_seed=f"{index:032x}") for index in range(200))
+    harmful_payloads = (encode_unchecked_words(header, item, words, key, job.digest) for item in contents)
+    assert sum(check_range(job, item) for item in harmful_payloads) < 10
 
 
 @pytest.mark.parametrize("settings", [{"clients_per_round": 4}, {"privacy_epsilon": 8}, {}], ids=str)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.schemes.plain import PlainScheme
 from fedlap.aggregator.check_in.replies import describe_job
+from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.client import events
 from fedlap.client.state.job import JobState
 from fedlap.client.state.operations import DeleteUpdate
@@ -19,7 +20,7 @@ from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.replication.leadership import Leadership
 from fedlap.simulation.fleet import session
 from fedlap.simulation.fleet.spec import Behaviour
-from fedlap.simulation.history import RoundTrained, UpdateRefused
+from fedlap.simulation.history import ManifestAccepted, RoundTrained, UpdateRefused
 from tests.support.cluster import wait_until
 from tests.support.fleet import audit_run, open_model_store, run_fleet
 from tests.support.trainer import create_tiny_model
@@ -88,20 +89,19 @@ async def test_skipped_version(tmp_path, monkeypatch):
 
 
 async def test_version_altered_between_two_announcements(tmp_path, monkeypatch):
-    final_announcements = []
+    answer_check_in = CheckInService.answer_check_in
 
-    def alter_last_version(chain, check_in, version, is_finished):
-        announcement = describe_job(chain, check_in, version, is_finished)
-        if announcement.is_finished and announcement.manifests:
-            final_announcements.append(announcement)
-            if len(final_announcements) > 1:
-                manifests = (*announcement.manifests[:-1], announcement.manifests[-1] + " ")
-                return replace(
-                    announcement, manifests=manifests, latest_digest=compute_digest(manifests[-1].encode())
-                )
-        return announcement
+    async def alter_last_version(service, client_id, *arguments):
+        """phone-0 gets the committed manifest in every reply, because any one reply can be lost."""
+        reply = await answer_check_in(service, client_id, *arguments)
+        job = reply.job
+        if client_id == "phone-0" or not (job and job.manifests and job.latest_version == SPEC.rounds):
+            return reply
+        manifests = (*job.manifests[:-1], job.manifests[-1] + " ")
+        latest_digest = compute_digest(manifests[-1].encode())
+        return replace(reply, job=replace(job, manifests=manifests, latest_digest=latest_digest))
 
-    monkeypatch.setattr("fedlap.aggregator.check_in.service.describe_job", alter_last_version)
+    monkeypatch.setattr(CheckInService, "answer_check_in", alter_last_version)
     async with start_job(tmp_path) as run:
         await run.wait_for_install(SPEC.rounds, 3)
     assert_only_violation(tmp_path, "P1", "version 3 was altered")
@@ -110,9 +110,9 @@ async def test_version_altered_between_two_announcements(tmp_path, monkeypatch):
 async def test_version_altered_on_the_disk(tmp_path):
     async with start_job(tmp_path) as run:
         await run.wait_for_install(SPEC.rounds)
-        for path in (tmp_path / "cluster/nodes/coordinator-1/data/blobs").iterdir():
-            if b'"version":2,"parent"' in (data := path.read_bytes()):
-                path.write_bytes(data + b" ")
+        digest = next(item.digest for item in run.list_records(ManifestAccepted) if item.version == 2)
+        path = tmp_path / "cluster/nodes/coordinator-1/data/blobs" / digest
+        path.write_bytes(path.read_bytes() + b" ")
     assert_only_violation(tmp_path, "P1", "version 2 is lost")
 
 

@@ -23,6 +23,7 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.privacy import DEMO_POLICY, STRIPE_COUNT, PrivacyPolicy
 from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.simulation.audit import spools
 from fedlap.simulation.audit.checks import audit_history
 from fedlap.simulation.fleet import synthetic_learner, updates
 from fedlap.simulation.fleet.spec import Behaviour
@@ -69,6 +70,12 @@ def disable_stop_times(monkeypatch):
 
 
 @pytest.fixture
+def send_all_stripes(monkeypatch):
+    """After a slow upload a phone would omit stripes, which raises the error and lowers the update's norm."""
+    monkeypatch.setattr(Pacer, "choose_width", lambda *_: STRIPE_COUNT)
+
+
+@pytest.fixture
 def one_slow_phone(monkeypatch):
     """phone-0 sends the fewest stripes, so that the others have too few clients for a release."""
     encode_update = JobState._encode_update
@@ -111,6 +118,7 @@ async def test_update_that_the_client_encodes_for_a_diverged_round_is_recomputed
     } == {0}
 
 
+@pytest.mark.usefixtures("send_all_stripes")
 async def test_error_of_a_mean_without_noise_is_that_of_the_rounding(tmp_path):
     audit = await run_job(tmp_path, policy=DEMO_POLICY)
     assert audit.findings == []
@@ -118,6 +126,7 @@ async def test_error_of_a_mean_without_noise_is_that_of_the_rounding(tmp_path):
     assert audit.aggregation_error == pytest.approx((1 / 6 / 3) ** 0.5 / level_rms, rel=0.2)
 
 
+@pytest.mark.usefixtures("send_all_stripes")
 @pytest.mark.parametrize("has_short_round", [False, True])
 @pytest.mark.parametrize("level_factor", [1.0, 0.01])
 async def test_errors_exclude_the_noise_and_show_a_coarse_rounding(
@@ -136,8 +145,6 @@ async def test_errors_exclude_the_noise_and_show_a_coarse_rounding(
     monkeypatch.setattr(
         masked_encoder.MaskedEncoder, "set_norm", lambda encoder, norm: set_norm(encoder, norm / level_factor)
     )
-    # After a slow upload one phone would omit stripes, and their absence would count as error.
-    monkeypatch.setattr(Pacer, "choose_width", lambda *_: STRIPE_COUNT)
     audit = await run_job(tmp_path)
     assert audit.findings == [] and audit.ledger.job.guarantee
     step_counts = {update.step_count for update in audit.ledger.updates.values()}
@@ -197,6 +204,7 @@ async def test_rounds_past_the_budget(tmp_path, monkeypatch):
     assert "exceeds its budget" in list_details(await run_job(tmp_path, THREE_PASSES), "P6")[0]
 
 
+@pytest.mark.usefixtures("send_all_stripes")
 async def test_update_above_the_clipping_norm(tmp_path, monkeypatch):
     compute_max_norm = masked_encoder.compute_max_norm
     monkeypatch.setattr(masked_encoder, "compute_max_norm", lambda *call: 1.01 * compute_max_norm(*call))
@@ -263,6 +271,8 @@ async def test_updates_without_a_mask(tmp_path, monkeypatch):
         range_check, "sample_words", lambda seed, indices, dtype: np.zeros(indices.size, dtype)
     )
     monkeypatch.setattr(failpoints, "_handler", wait_for_spool_sample)
+    # A pause during one scan would postpone the next by 50 times its duration.
+    monkeypatch.setattr(spools, "_INTERVAL_PER_SCAN_TIME", 0)
     details = list_details(await run_job(tmp_path), "P5")
     assert "the round 1 update of phone-0 does not look random" in details
     assert "a spool file of aggregators does not look random" in details

@@ -11,6 +11,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from fedlap.client.state.operations import SendCheckIn
 from fedlap.protocol.device_messages import CheckIn, CheckInReply, RecordPosition
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.simulation.fleet.phone import Phone
@@ -20,6 +21,14 @@ from fedlap.simulation.history_files import HistoryWriter
 from tests.client.virtual_threads import use_virtual_clock
 from tests.coordinator.fleet import run_tasks
 from tests.support.cluster import wait_until
+
+
+@pytest.fixture(autouse=True)
+def disable_check_in_timeouts(monkeypatch):
+    """After a pause of 3 s, a client would repeat its check-in at once, and possibly at another server."""
+    monkeypatch.setattr(
+        "fedlap.client.state.check_ins.SendCheckIn", lambda url, request, _: SendCheckIn(url, request, 3600.0)
+    )
 
 
 def create_idle_population(directory, url, behaviour, phones, aggregator_urls=()):
