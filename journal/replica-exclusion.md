@@ -18,7 +18,7 @@ The impossibility argument is sound only for failures that are close together. I
 
 A commit at stage 1 or 2 counts only members, which are exactly a majority, so it needs all of them. Stage 2 is therefore written only after every member has stage 1,
 and stage 0 only after every member has left stage 2. So while a current record has stage 2, every quorum includes its holder. A recovered replica's record is current.
-Among all members' disks one is current, because the fault model damages only a minority, so [the latest of their records decides](bugs/r6-new-members-restart-with-a-damaged-disk.md). Lineages needed one change: such a holder stands for a majority, if the own disk is empty or of its lineage.
+Among all members' disks one is current, because the fault model damages only a minority. [Letting the latest of their records decide](bugs/r6-new-members-restart-with-a-damaged-disk.md) was unsafe. Lineages needed one change: such a holder stands for a majority, if the own disk is empty or of its lineage.
 
 With one of five excluded, a commit needs three of the four members. The leader then writes stage 2 only after the heartbeats of all four show its stage 1, and a member recovers from two.
 Every step down reaches one of any two members, and a later exclusion needs both again. So if two recovered members have stage 2, no quorum has since counted the excluded replica.

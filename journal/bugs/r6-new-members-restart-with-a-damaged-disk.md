@@ -1,24 +1,24 @@
-# New: commits halted if all members of an exclusion restarted and one disk was damaged
+# New: commits halt if all members of an exclusion restart and one disk is damaged (open)
 
-**Found by** a model tester of the core, with `survivors_restart_with_one_damaged_disk`, which now passes. Both remaining coordinators stayed `recovering` until the excluded one returned,
-although the guarantees let them restart on any disk. Nothing was lost. Key holders share the code.
+**Found by** a model tester of the core, with `survivors_restart_with_one_damaged_disk`, which still fails. Both remaining coordinators stay `recovering` until the excluded one returns,
+although the guarantees let them restart on any disk. Nothing is lost. Key holders share the code.
 
-**Cause.** Without a recovered member, `do_members_agree` needed stage 2 on every member's disk. An empty, corrupt or old one lacks it.
+**Cause.** Without a recovered member, `do_members_agree` needs stage 2 on every member's disk. An empty, corrupt or old one lacks it.
 
-**Fix.** All members must answer, and the latest of their records, R, must have stage 2. The others may be lost, or older in the same lineage. No more records may be lost than the fault model allows.
+**Failed attempt (ea99185f, reverted).** All members had to answer, and the latest of their records had to have stage 2. The others could be lost, or older in the same lineage.
+The argument was that the first later commit counts only members, so an undamaged one would have a later record. The simulation caught three planted variants, and 195 runs had no violation.
 
-**Why it is safe.** Suppose that a commit is later than R, and take the first one.
+That argument covers one lineage. A second model tester broke it on real processes, with `former_lineage_member_and_one_wiped_disk`:
 
-1. The stage changes by one per commit, and a takeover commits the record that it found unchanged. So that commit has R's exclusion at stage 1 or 2, and counts only members.
-2. It is on a majority, and only a minority is damaged. So one member has a record later than R, which is a contradiction.
+1. A and B are the members, and C is excluded. A backup of A is restored onto C, and B's disk is empty.
+2. B and C found a new lineage with A's reply. A crashes before it stores that, so its disk still has stage 2 of the old lineage.
+3. The new lineage confirms a job. All stop, B's disk is wiped, and A and B start first.
+4. They continued the old lineage, and denied the confirmed job. Without the change they halt.
 
-Every member had stored stage 1 before R was written, so each later promise quorum also consists of members, and includes an undamaged one.
+A wrong answer is worse than a halt. The change also let two replicas continue from an old record, beyond the fault model, if one disk was rolled back into an earlier exclusion and the other lost.
 
-**Rejected.** The report suggested the stage in `committed.json`. That file can lag, so it proves no stage, and an empty or old disk would still halt. It only counts as evidence of a later commit.
+**Rejected.** The report suggested the stage in `committed.json`. That file can lag, so it proves no stage, and an empty or old disk would still halt.
 
-**Tests.** In `tests/replication/test_exclusion.py`, `test_all_members_restart_together_with_damaged_disks` failed in all nine cases.
-Directed schedules catch three unsafe variants by a lost commit: a later member's record is ignored, stage 1 suffices, and an absent member counts as empty. The first is the former `own_stage_suffices`, rewritten for the new code, with its schedule unchanged.
-150 seeds of `simulation.run --outages` and 45 further runs of the new schedule, with every kind of damage, had no violation.
+**Not tried.** A founding could wait until every replica with a record of another lineage has stored the new one. That would close the counterexample, and needs a new step in the protocol.
 
-**Cost.** None within the fault model. Beyond it, one of three disks may be rolled back into an earlier exclusion while the other member's is lost, and the third replica does not answer.
-The two used to wait, and now continue from the old record. The third then halts with `restore_conflict`, and keeps its data. Two disks that were both rolled back to stage 2 already did that.
+**Test.** The nine cases of `test_all_members_restart_together_with_damaged_disks` are expected to fail.

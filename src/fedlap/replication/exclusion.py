@@ -9,7 +9,6 @@ See journal/replica-exclusion.md.
 from collections.abc import Collection, Mapping
 
 from fedlap.replication.environment import Membership
-from fedlap.replication.lineage import Records, is_member
 from fedlap.replication.messages import EMPTY_RECORD, Exclusion, Record, ReplicaState
 
 FINAL_STAGE = 2
@@ -85,24 +84,16 @@ def has_final_exclusion(reply: ReplicaState, own_id: str, own_record: Record) ->
     )
 
 
-def do_members_agree(membership: Membership, records: Records, salvaged: Records) -> bool:
-    """Return whether `records` has every member of a final stage, and none is later than that stage's record.
-
-    The first commit after such a record counts only members, so an undamaged one would have a later record.
-    A member's record may therefore be lost or older. `salvaged` has an entry for each lost record.
-    """
-
-    def covers_member(latest: Record, node_id: str) -> bool:
-        return node_id in records and all(
-            record == EMPTY_RECORD
-            or (is_member(record, latest.lineage) and record.position <= latest.position)
-            for record in (records[node_id], salvaged.get(node_id, EMPTY_RECORD))
-        )
-
-    # More lost records are beyond the fault model, so the remaining ones may be outdated too.
-    return len(salvaged) <= len(membership.node_ids) - membership.majority_count and any(
-        latest.exclusion.stage == FINAL_STAGE
-        and {membership.own_id, holder_id}.isdisjoint(excluded_ids := latest.exclusion.node_ids)
-        and all(covers_member(latest, key) for key in membership.node_ids if key not in excluded_ids)
-        for holder_id, latest in records.items()
+def do_members_agree(membership: Membership, own_record: Record, replies: Mapping[str, ReplicaState]) -> bool:
+    """Return whether all members' disks have the final stage. They include a quorum, so one is current."""
+    exclusion = own_record.exclusion
+    agreeing_ids = {
+        peer_id
+        for peer_id, reply in replies.items()
+        if reply.exclusion == exclusion and reply.lineage_id == own_record.lineage.id
+    }
+    return (
+        exclusion.stage == FINAL_STAGE
+        and membership.own_id not in exclusion.node_ids
+        and agreeing_ids.union(exclusion.node_ids).issuperset(membership.peer_ids)
     )

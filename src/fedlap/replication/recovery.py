@@ -12,7 +12,6 @@ from fedlap.replication.exclusion import count_spare_members, do_members_agree, 
 from fedlap.replication.lineage import (
     Choice,
     Conflict,
-    Records,
     choose_record,
     contains_record,
     is_member,
@@ -46,18 +45,9 @@ def is_recovery_quorum(membership: Membership, replies: Replies) -> bool:
 def _can_recover(replica: Replica, replies: Replies) -> bool:
     return (
         is_recovery_quorum(replica.membership, replies)
-        or do_members_agree(replica.membership, *_collect_records(replica, replies))
+        or do_members_agree(replica.membership, replica.record, replies)
         or bool(_select_sufficient_replies(replica, replies))
     )
-
-
-def _collect_records(replica: Replica, replies: Replies) -> tuple[Records, Records]:
-    """Return the records of `replica` and `replies`, and the salvaged ones of those that have none."""
-    states: dict[str, Replica | ReplicaState] = {replica.membership.own_id: replica, **replies}
-    records = {node_id: state.record for node_id, state in states.items()}
-    return records, {
-        key: states[key].salvaged_record for key in sorted(states) if records[key] == EMPTY_RECORD
-    }
 
 
 def _select_sufficient_replies(replica: Replica, replies: Replies) -> Replies:
@@ -71,18 +61,12 @@ def _choose_record(replica: Replica, replies: Replies) -> Choice | Conflict:
         replies = sufficient_replies
         holder_count = 1 + count_spare_members(membership, next(iter(replies.values())).exclusion)
     states: dict[str, Replica | ReplicaState] = {membership.own_id: replica, **replies}
-    records, salvaged = _collect_records(replica, replies)
-    lost = {node_id: states[node_id] for node_id in salvaged}
-    lineage_ids = {
-        item.lineage.id for item in (*records.values(), *salvaged.values()) if item != EMPTY_RECORD
-    }
-    # An excluded replica of another lineage must not be chosen as the only holder.
-    is_one_holder_enough = len(lineage_ids) == 1 and do_members_agree(membership, records, salvaged)
+    records = {node_id: state.record for node_id, state in states.items()}
+    lost = {node_id: state for node_id, state in sorted(states.items()) if state.record == EMPTY_RECORD}
+    salvaged = {node_id: state.salvaged_record for node_id, state in lost.items()}
     # Only a quorum of all replicas founds a lineage, so each of them derives the same random id.
     new_id = compute_digest(" ".join(sorted(state.start_id for state in states.values())).encode())[:16]
-    choice = choose_record(
-        records, salvaged, membership.own_id, 1 if is_one_holder_enough else holder_count, new_id
-    )
+    choice = choose_record(records, salvaged, membership.own_id, holder_count, new_id)
     if isinstance(choice, Choice) and lacks_commit(choice.record, replica.protected_commit):
         is_same_lineage = choice.record.lineage.id == replica.protected_commit.lineage.id
         return Conflict((membership.own_id,), "other_branch" if is_same_lineage else "other_lineage")

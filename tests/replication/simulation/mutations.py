@@ -100,13 +100,7 @@ EXCLUSION_MUTATIONS = {
     "leader_counts_the_excluded": Mutation(
         Leadership, "_collect_majority", "self._record.exclusion.node_ids", "()"
     ),
-    "own_stage_suffices": Mutation(
-        exclusion, "do_members_agree", "record.position <= latest.position", "True"
-    ),
-    "first_stage_on_a_disk_suffices": Mutation(exclusion, "do_members_agree", "== FINAL_STAGE", "> 0"),
-    "absent_member_counts_as_empty": Mutation(
-        exclusion, "do_members_agree", "node_id in records and", "node_id not in records or"
-    ),
+    "own_stage_suffices": Mutation(exclusion, "do_members_agree", "reply.exclusion == exclusion", "True"),
 }
 
 PARTIAL_EXCLUSION_MUTATIONS = {
