@@ -14,3 +14,6 @@ or advances `time.monotonic` at random, which equals a pause of the whole proces
 | `replication/test_read_errors.py::test_replica_starts_with_a_damaged_inode_of_a_referenced_blob` | The injected error applies to the blob's name, and the replica relocates the file. If the scrub, which runs every 2 s, preceded the download, it found the file intact, and nothing was downloaded | 1 of 4 (jumps, 1.5 s) | 0 of 24 (jumps, 1.5 s) | No scrub runs, as in every fast run. No assertion changed |
 | `transport/test_downloads.py::test_failure_case_02_operator_download_resumes_on_the_new_leader` | During a transfer of more than 1 s the client polls the node's status, and the test's nodes answered 404 | 1 of 3 (jumps, 3 s) | 0 of 6 (jumps, 1.5 s) | The poll never starts, as in every fast run |
 | `aggregator/test_concurrent_jobs.py`: `start_second_job` | Beside another job, an exchange returns after 0.2 s although the new job is still loading | 1 of about 30 (jumps, 3 s) | 0 of 132 (jumps, 1.5 s) | It waits for the load, except in the test of a job that is loading |
+
+On a busy machine the two longest simulations took 230 s and 127 s of real time, against the default watchdog of 300 s. They have 900 s: `test_a_job_under_the_production_policy_commits_with_few_examples_per_client`
+and `test_leader_and_aggregators_stay_once_congested_links_have_replaced_a_few_leaders`. Neither had failed, and their limits are in virtual time.

@@ -46,6 +46,7 @@ def test_one_seed_gives_one_execution():
     assert first.random.getstate() == second.random.getstate()
 
 
+@pytest.mark.timeout(900)
 def test_a_job_under_the_production_policy_commits_with_few_examples_per_client():
     async def run_schedule(cluster):
         await cluster.start()

@@ -157,6 +157,7 @@ def test_commit_ends_although_a_short_request_needs_more_than_its_base_timeout(m
     check_schedule(run_schedule, SHORT_ROUNDS)
 
 
+@pytest.mark.timeout(900)
 def test_leader_and_aggregators_stay_once_congested_links_have_replaced_a_few_leaders():
     async def run_schedule(cluster):
         await cluster.start()
