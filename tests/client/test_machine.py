@@ -37,6 +37,14 @@ def test_skipped_round_is_trained_after_an_extension_without_lowering_the_instal
     assert driver.stored_job.installed_version == 4
 
 
+def test_round_with_a_deadline_trains_while_the_previous_update_is_undelivered() -> None:
+    driver = start_measured_client()
+    driver.announce(4, {5: 30.0, 6: 55.0})
+    assert [driver.train_round(), driver.get_running(ops.SendUpdate).update.round] == [5, 5]
+    assert [driver.train_round(), driver.get_running(ops.SendUpdate).update.round] == [6, 5]
+    assert [item.step_count for item in driver.list_actions(events.TrainingEnded)[-2:]] == [20, 20]
+
+
 def test_provisional_block_serves_only_the_next_round() -> None:
     driver = start_measured_client()
     driver.announce(4, {5: None, 6: None})

@@ -245,7 +245,13 @@ def test_a_client_whose_attributes_change_loses_its_invitation():
     assert fleet.allocator.route_reports({"job": [report]}, (), 0) == {} and not job.clients
 
 
-def refuse_updates(fleet, job, refused_ids):
+@pytest.fixture(params=[None, PaceReport(1, 1.0)], ids=["without_pace", "with_pace"])
+def pace(request):
+    """A client whose update is refused reports a pace. One whose first round hangs does not."""
+    return request.param
+
+
+def refuse_updates(fleet, job, refused_ids, pace):
     """Make `job` count no update of `refused_ids`. Like any client that owes an update, they lag."""
 
     def get_demand(get_demand=job.get_demand):
@@ -259,7 +265,7 @@ def refuse_updates(fleet, job, refused_ids):
         )
         job.demand = replace(job.demand, activity=activity)
         for key, client in job.clients.items():
-            client.has_delivered, client.pace = key not in refused_ids, PaceReport(1, 1.0)
+            client.has_delivered, client.pace = key not in refused_ids, pace
         return get_demand()
 
     def record_reports(reports, record_reports=job.record_reports):
@@ -284,19 +290,20 @@ def count_new_versions(fleet, seconds):
 
 
 @pytest.mark.parametrize("is_alone", [True, False])
-def test_a_job_commits_although_half_of_the_clients_fail_only_in_it(is_alone):
+def test_a_job_commits_although_half_of_the_clients_fail_only_in_it(is_alone, pace):
     for indices in itertools.combinations(range(10), 5):
         fleet = Fleet(10)
         if not is_alone:
             fleet.add_job("healthy", 9, min_count=4)
             fleet.run_check_ins(1)
-        refuse_updates(fleet, fleet.add_job("strict", 9, min_count=4), {f"en-US-{item}" for item in indices})
+        refused_ids = {f"en-US-{item}" for item in indices}
+        refuse_updates(fleet, fleet.add_job("strict", 9, min_count=4), refused_ids, pace)
         fleet.run_check_ins(150)
         assert set(count_new_versions(fleet, 20)) == {20}, indices
 
 
 @pytest.mark.parametrize("seed", range(50))
-def test_two_jobs_commit_if_the_clients_that_work_in_each_suffice_for_both_minima(seed):
+def test_two_jobs_commit_if_the_clients_that_work_in_each_suffice_for_both_minima(seed, pace):
     generator = random.Random(seed)
     min_counts = [generator.randint(2, 6) for _ in range(2)]
     fleet = Fleet(sum(min_counts) + generator.randint(0, 2))
@@ -306,26 +313,27 @@ def test_two_jobs_commit_if_the_clients_that_work_in_each_suffice_for_both_minim
         refused_ids = {key for key in fleet.check_ins if key not in reliable_ids and generator.random() < 0.6}
         cohort_size, priority = min_count + generator.randint(0, 6), generator.choice([0.01, 1, 100])
         job = fleet.add_job(f"job-{index}", cohort_size, min_count=min_count, priority=priority)
-        refuse_updates(fleet, job, refused_ids)
+        refuse_updates(fleet, job, refused_ids, pace)
         fleet.run_check_ins(generator.randint(1, 30))
     fleet.run_check_ins(600)
     assert min(count_new_versions(fleet, 300)) == 300
 
 
-def test_clients_that_fail_in_both_jobs_rarely_interrupt_the_stronger_one():
+def test_clients_that_fail_in_both_jobs_rarely_interrupt_the_stronger_one(pace):
     fleet = Fleet(8)
     for job_id in ("first", "second"):
-        refuse_updates(fleet, fleet.add_job(job_id, 4, min_count=4), {"en-US-6", "en-US-7"})
+        refuse_updates(fleet, fleet.add_job(job_id, 4, min_count=4), {"en-US-6", "en-US-7"}, pace)
         fleet.run_check_ins(1)
     assert count_new_versions(fleet, 3000)[0] > 2850
 
 
 @pytest.mark.parametrize("priority", [0.01, 1])
-def test_a_job_whose_clients_are_all_silent_leaves_a_healthy_job_its_minimum(priority):
+def test_a_job_whose_clients_are_all_silent_leaves_a_healthy_job_its_minimum(priority, pace):
     fleet = Fleet(8)
     healthy = fleet.add_job("healthy", 4, min_count=4)
     fleet.run_check_ins(1)
-    refuse_updates(fleet, fleet.add_job("silent", 4, min_count=4, priority=priority), set(fleet.check_ins))
+    silent = fleet.add_job("silent", 4, min_count=4, priority=priority)
+    refuse_updates(fleet, silent, set(fleet.check_ins), pace)
     assert count_new_versions(fleet, 200) == [200, 0]
     assert not healthy.withdrawn_ids
     # A retry exchanges clients, because only those of the other job may work.

@@ -9,6 +9,7 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from fedlap.aggregator.exchange import ExchangeService
 from fedlap.aggregator.state import AggregatorState
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.commit import sealer
@@ -51,8 +52,8 @@ def count_updates(state):
     return sum(len(item.uploads) for item in state.list_rounds())
 
 
-async def hold_two_updates(cluster, states, hold_seconds=0.0):
-    """Return the aggregator that has two of the three updates, `hold_seconds` after the leader knows that."""
+async def hold_two_updates(cluster, states, is_ready=lambda: True):
+    """Return the aggregator that has two of the three updates, once the leader knows that and `is_ready`."""
     await cluster.start()
     clients, aggregators = cluster.list_hosts("client"), cluster.list_hosts("aggregator")
 
@@ -65,7 +66,9 @@ async def hold_two_updates(cluster, states, hold_seconds=0.0):
         async with faults.cut(cluster, clients[2:], aggregators[:1]):
             while await count_deliveries() < 2:
                 await asyncio.sleep(0.05)
-            await asyncio.sleep(hold_seconds)
+            async with asyncio.timeout(0.1):
+                while not is_ready():
+                    await asyncio.sleep(0.0001)
     assert count_updates(states[aggregators[0].name]) == 2
     return aggregators[0]
 
@@ -107,14 +110,23 @@ def test_a_new_leader_seals_no_version_while_a_lost_aggregator_holds_all_its_upd
     states, monkeypatch
 ):
     held_counts, assign_contributions = [], sealer.assign_contributions
+    services, initialise = {}, ExchangeService.__init__
 
     def record_counts(selection, replies):
         held_counts.append(count_updates(states["aggregator-1"]))
         return assign_contributions(selection, replies)
 
+    def record_service(service, state, *arguments):
+        initialise(service, state, *arguments)
+        services[state] = service
+
+    def has_stored_holding():
+        """The leader needs one exchange to pass the holding to the other aggregator."""
+        return any(len(item.client_ids) == 2 for item in services[states["aggregator-2"]]._held_updates)
+
     async def run_schedule(cluster):
-        # The leader needs one exchange to pass the holding to the other aggregator.
-        holder = await hold_two_updates(cluster, states, hold_seconds=0.1)
+        monkeypatch.setattr(ExchangeService, "__init__", record_service)
+        holder = await hold_two_updates(cluster, states, has_stored_holding)
         async with faults.isolate(cluster, holder):
             for host in cluster.list_hosts("coordinator"):
                 async with faults.kill(cluster, host):
@@ -146,8 +158,7 @@ def test_a_new_leader_seals_no_version_if_its_predecessor_died_while_passing_on_
     async def run_schedule(cluster):
         with monkeypatch.context() as patch:
             patch.setattr(HttpClient, "request_json", withhold_holdings)
-            holder = await hold_two_updates(cluster, states, hold_seconds=0.1)
-        assert withheld_urls
+            holder = await hold_two_updates(cluster, states, lambda: withheld_urls)
         async with faults.isolate(cluster, holder):
             for host in cluster.list_hosts("coordinator"):
                 async with faults.kill(cluster, host):

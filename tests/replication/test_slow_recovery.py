@@ -62,6 +62,34 @@ def list_released_blobs(machine, digests):
 
 @pytest.mark.parametrize("has_commits", [False, True])
 def test_slow_replica_recovers(has_commits, monkeypatch):
+    """The limit of 300 s includes every failed pass."""
+
+    async def run_schedule():
+        cluster, leader, (slow, follower) = await start_cluster(3)
+        await asyncio.sleep(5.0)
+        for machine in (leader, follower):
+            machine.track_released_blobs()
+        replace_disk(slow, DiskImage())
+        replica = slow.participant.replica
+        download_blob = replica.network.download_blob
+
+        async def download_slowly(peer_id, digest):
+            await asyncio.sleep(DOWNLOAD_SECONDS)
+            await download_blob(peer_id, digest)
+
+        replica.network.download_blob = download_slowly
+        await asyncio.sleep(DOWNLOAD_SECONDS / 2)
+        if not has_commits:
+            monkeypatch.setattr(cluster.random, "expovariate", lambda rate: 3600.0)
+        is_recovered = await wait_until(lambda: replica.is_recovered, 300.0, 0.1)
+        cluster.stop_machines()
+        return is_recovered, slow.image.has_intact_blobs(), cluster.violations
+
+    assert run_in_virtual_time(run_schedule()) == (True, True, [])
+
+
+@pytest.mark.parametrize("has_commits", [False, True])
+def test_slow_replica_recovers_after_a_failed_pass(has_commits, monkeypatch):
     async def run_schedule():
         cluster, slow, _, _ = await start_slow_recovery()
         await asyncio.sleep(DOWNLOAD_SECONDS / 2)

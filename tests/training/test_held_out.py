@@ -81,22 +81,27 @@ EDITS = {
 @pytest.mark.parametrize("greeting", [[], [{"role": "assistant", "content": "Hi"}]], ids=["", "greeting"])
 @pytest.mark.parametrize("is_wiped", [False, True])
 def test_no_reply_is_both_trained_and_held_out(tmp_path, edit, opening_count, greeting, is_wiped):
+    def list_absent_indexes(replies):
+        return [index for index in range(100) if f"r{index}" not in replies]
+
     chats = [greeting + create_messages("q", f"o{i % opening_count}", "?", f"r{i}") for i in range(100)]
     records = [{"messages": chat} for chat in chats] + list(map(EDITS[edit], chats))
     path, generator, trained, held_out = tmp_path / "chats", random.Random(0), set(), set()
     dataset = create_dataset(write_records(path, []), max_length=256)
-    samples = [generator.sample(records, count) for count in (1, 3, 9, 60)]
+    samples, unused_indexes = [generator.sample(records, count) for count in (1, 3, 9, 60)], []
     for selection in (records[:75], records[:100], records[100:], *samples):
         write_records(path, selection)
         replies = split_replies(create_dataset(path, max_length=256) if is_wiped else dataset)
         trained, held_out = trained | replies[0], held_out | replies[1]
+        unused_indexes.append(list_absent_indexes(replies[0] | replies[1]))
 
     assert held_out and not trained & held_out
-    # Four chats with one held-out opening are trained if they are the majority, so they may be unused.
-    unused_indexes = [index for index in range(100) if f"r{index}" not in trained | held_out]
-    assert not unused_indexes or opening_count == 25
-    for index in unused_indexes:
-        assert create_dataset(write_records(path, [records[index]]), max_length=256).count_examples() == 0
+    # Of 25 openings only "o23" is held out. With four continuations its chats may have been trained as a
+    # majority, so they are unused. Only a wiped client evaluates chat 98, in a sample with fewer.
+    is_frequent = opening_count == 25
+    assert unused_indexes[0] == list(range(75, 100))
+    assert unused_indexes[1] == ([23, 48, 73, 98] if is_frequent else [])
+    assert list_absent_indexes(trained | held_out) == ([98] if is_frequent and not is_wiped else [])
 
 
 def test_unicode_normal_form_does_not_change_which_chats_are_held_out(tmp_path):
