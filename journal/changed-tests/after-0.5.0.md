@@ -1,7 +1,8 @@
 # Review of the checks that changed after 0.5.0
 
-A model that wrote none of the changes compared 52950b07 with 6fd46586: `tests/`, the audit, the promise check and the scenarios. It read every hunk that removes a line, and every
-existing function that only gained lines, such as an expected-failure mark. It did not read the new tests, except as successors. No goal changed.
+Two models that wrote none of the changes compared 52950b07 with 6fd46586, and that with b9194419: `tests/`, the audit, the promise check and the scenarios. They read every hunk that removes a line, and every
+existing function that only gained lines, such as a mark, a fixture or a wait. They did not read the new tests, except as successors, and where a fix in the second range rewrote its own expected failure. No goal changed.
+The authors' notes on intermittent tests of [clients](intermittent-clients.md), [servers](intermittent-servers.md) and [the fleet](intermittent-fleet.md) give the causes.
 
 ## Weaker, and restored
 
@@ -12,6 +13,12 @@ existing function that only gained lines, such as an expected-failure mark. It d
 | Unseen updates of two jobs under a total limit | The test's clients changed to the new report. With that of 0.5.0, the plan exceeds the limit by 9%: a regression | The test passes with [a bound from the old field](../bugs/r6-new-plan-ignores-old-remainder.md). Without the earlier job's report: expected failure, known issue. Clients and key holders still enforce the limit |
 | A key holder whose blobs are all damaged | The test spared the ledger | Both cases run. With a damaged ledger the job waits for its copy, and then pauses as before |
 | A backup without `record.json` | The test also removed the new spare record | A second test keeps it: another history is refused, and the job is restored |
+| `test_slow_replica_recovers` | Its 300 s began only after a failed pass, which had another 300 s, and commits never stopped during the first pass | The former schedule and limit again. The later schedule is a second test |
+| `test_no_reply_is_both_trained_and_held_out` | With four chats per opening, any chat with a held-out opening could be unused | It names the unused chats: none of the first file, four of the whole file, and one that no file uses. A threshold of five continuations fails. [Those four](../bugs/r6-K7-trained-chat-held-out.md) may have been trained, so the former assertion was wrong |
+| A new leader and a lost aggregator's holding | The leader was killed a fixed 0.1 s later | It is killed as soon as the other aggregator has the holding, which must take at most 0.1 s of virtual time. A leader that ignores the holding fails. An earlier kill is an [expected failure](../bugs/r6-D5-lost-aggregator.md), with a known issue |
+| A round trains while the previous update is undelivered | With `ignore_deadlines`, the test passed although a planted bug prevented that for every round with a deadline | A test in `test_machine.py` has deadlines on a virtual clock, and catches it |
+| Round-trip times between replicas | `replication/conftest.py` fixes them at 1 ms, so no test of that directory ran their measurement | `test_round_trips.py` does, on a virtual clock. A maximum instead of the minimum fails |
+| The refused clients of `test_allocator.py` | They began to report a pace, for a rule that was later replaced | Each test runs with and without one |
 
 ## Weaker, and accepted
 
@@ -27,6 +34,20 @@ existing function that only gained lines, such as an expected-failure mark. It d
 | A job that cannot commit releases its clients at once | Only with a known outage. A new test bounds any other stall by its timeout |
 | An evaluation has at least 128 tokens | Cropping the next window would bias the loss. The exception is exact, and the mean keeps the limit |
 | A damaged blob of a backup restores nothing | The rest is now restored, with an error. `test_backup_faults.py` checks each loss, and that the result replaces no intact copy. A damaged state still restores nothing |
+| Tests on real servers see no resync, or only a given one | `list_resyncs` omits one resync per update whose last request had no outcome after the commit, [as the client must resync then](../bugs/r6-A4-stale-update-without-resync.md), and any pause can cause it. A planted resync after an answered update failed all three tests that were tried. A client that never queries the outcome passes the one that was tried, but fails 15 cases of `test_unanswered_updates.py`, on a virtual clock |
+| Three more tests with `ignore_deadlines` | Their clients see no deadline. None of their assertions concerns one, and `test_machine.py` tests deadlines |
+| A leader starts without a segment of a job's logs | [Its salvage deleted intact data](../bugs/r6-new-leader-salvage.md). The same damage and assertions now follow a backup and a restore. Until then no job is served, and a new test requires an unchanged record |
+| A follower catches up without a lost index blob | [That lost the blobs below the index](../bugs/r6-new-replacement-omits-blobs-below-lost-index.md). It must now wait, and catch up once the blob is back. The case of a content blob keeps its assertions |
+| A continuation that 0.5.0 queued finishes without a command | [Its version is ambiguous](../bugs/r6-B2-origin-version.md), so it pauses. The test requires that reason, resumes it, and keeps its assertions. The changelog has the step |
+| A job whose clients are all silent moves no other job's client for 3,000 s | Now 200 s, because [only a retry shows whether they would work](../bugs/r6-G2-leases.md). The healthy job must still commit in each of the 3,000 s |
+| Two slow jobs move no client twice | Only until the first commit, with earlier deadlines for both. The former version had never passed |
+| `run_key_holders` compacts no ledger | Only a run of over 2 s did, by chance, and `MemoryRecord` lacks the grace period that makes it safe. `test_cost_ledger.py` keeps its compactions during rounds |
+| No scrub in the test of a damaged inode, and no status poll in that of a resumed download | Neither ran in a fast run, and each test's stub answered it wrongly. The faults and assertions are unchanged |
+| Followers learn the leader's timeout within 1 s | That was a sleep in real time. The test now waits for the value, and keeps its stall |
+| The timeouts of `test_failure_case_04_resources_level_off_over_300_rounds` and `test_revocation_sequences.py` | They rose from 240 and 300 s to 600 and 900 s. They only end a hung run, and no promise states them. Rounds, seeds and assertions are unchanged |
+| A client's thread outlives the main thread | [The fix was reverted](../bugs/r6-new-client-dies-with-main-thread.md), and two tests of its code went with it. Expected failure, known issue |
+| The range check refuses forged statistics | It samples, so one trial failed by chance. Now fewer than 10 of 200 may pass, which detects a partly broken check far more often. For a few huge values the limit fell from 10% to 5% |
+| Hypothesis has no deadline | No property concerns time. Strategies and example counts are unchanged, and with `CI` set they stay derandomised |
 
 ## As strict
 
@@ -39,6 +60,13 @@ existing function that only gained lines, such as an expected-failure mark. It d
 | The evictions, now in `deterministic/test_readmission.py` | The same four faults and assertions, with two seeds and the promises' checker. The cut link is now always the one that a seal uses |
 | `support/cluster.py` | It only releases a test's ports |
 | `support/aggregators.py`, and the clients' queries for an outcome | They follow the protocol. `list_uploads` omits only a query that an answer asked for, and one for the outcome |
+| `test_stale_update_whose_answer_never_arrives` | It delays every PUT of the update, and not only the first, so no retry can remove the fault. The audit must still find the planted deletion |
+| The two altered versions of `test_planted_faults.py` | The same manifests are altered, and no lost reply can remove the fault. The first fails if nothing is altered |
+| The tests that moved to `test_scheduled_steps.py` | The same trainers and assertions, with a scripted service. Ignoring the real steps' durations fails one, and ignoring the remaining time fails all three |
+| The simplified job of `test_allocator.py` | Its clients now report `pending_bytes`, without which four cases fail. The former model was wrong: it committed with clients that [join no cohort](../../docs/protocol.md). `test_allocation_progress.py` has clients that load |
+| `test_stop_after_job.py` | The client must still exit, and now install the final version first |
+| `own_stage_suffices` | The mutation follows the new code, with the same schedule, and two more were added |
+| `gc.freeze`, `find_leader`, `start_second_job`, `ignores_registrations`, `send_all_stripes`, `disable_check_in_timeouts`, the interval of the spool scan, the late client's wait for its reference, and the virtual clock's heartbeat | Each establishes a precondition that a fast run had by chance. No assertion changed |
 | Offline backups, `first@0`, the expiry of an origin, the tokenizer, exports, archives, mutations and the remaining files | The same or further assertions, with a new argument, name or message |
 
 ## Checks that earlier releases had weakened
@@ -57,7 +85,7 @@ existing function that only gained lines, such as an expected-failure mark. It d
 | K48: the training loss alone pauses no job | **Weaker, and must be:** that loss depends on who reports, so it paused healthy jobs. A majority without a finite loss still pauses one, and the status says if nothing is checked |
 | K48: a forger in a cohort of 100 to 399 without noise | **Weaker, and must be:** three sets would be sums below the minimum size. The known issue had no test, and now has an expected failure at both ends. A cohort of 400 passes |
 
-## The reviewer's own change
+## The first reviewer's own change
 
 `test_parts_over_several_connections_survive_a_broken_one` failed in 2 of 16 loaded runs. The client omitted stripes, which left fewer than five parts, or made a further attempt, as it does after a real stall of 1 s.
 The test now fixes the width, and lets only the planted reset end an attempt. Its assertions are unchanged, and 20 of 20 runs passed, four at once on one core.
