@@ -406,6 +406,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a lost index blob was not rewritten while one coordinator was down](r6-new-absent-coordinator-prevents-index-rewrite.md)
 - [new: after a move to a new cluster, the issuer needed `lost_revocation_count` again](r6-new-accepted-loss-after-move.md)
 - [new: a change of the chat file ended a round at the memorisation guard's evaluation](r6-new-append-ends-round.md)
+- [new: the audit required a second resync for one stale update](r6-new-audit-required-a-second-resync.md)
 - [new: a `refresh_token` hook that returned an awaitable never renewed the token](r6-new-awaitable-token-hook.md)
 - [new: an application with the client on a daemon thread ended with SIGABRT](r6-new-background-client-aborts-exit.md)
 - [A job that lacked a client kept a small spool for ever](r6-new-blocked-job-keeps-spool.md)
@@ -433,6 +434,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: an evaluation job's sample ignored `round_seconds`](r6-new-evaluation-round-seconds.md)
 - [New: the test of evictions depended on the order in which the aggregators started](r6-new-eviction-test-depends-on-start-order.md)
 - [New: a job whose clients were all silent took every client of a healthy job](r6-new-exchange-takes-healthy-clients.md)
+- [New: a client on a daemon thread kept its connections open at exit until its step ended](r6-new-exit-shows-step-duration.md)
 - [A request about an expired job made an aggregator report a fault, and stop without its commit](r6-new-expired-blob-skips-stop-wait.md)
 - [new: the signing certificate expired without an alert, and exports then failed `verify`](r6-new-expired-signing-certificate.md)
 - [New: an expiry deleted the evidence for the cumulative epsilon](r6-new-expiry-deletes-evidence.md)
@@ -456,12 +458,14 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: the gain's 95% interval was too narrow for a few clients with uneven chats](r6-new-interval-of-uneven-chats.md)
 - [new: an issuer's fast clock ended every client, or shrank a job's plan, and no status said so](r6-new-issuer-clock.md)
 - [new: the JavaScript client erased a charge at a change of job](r6-new-javascript-ledger-copies.md)
+- [New: a link that dropped only large packets passed every liveness check](r6-new-large-packets-dropped.md)
 - [New: an emulated phone could start a late delivery after it was killed](r6-new-late-delivery-after-kill.md)
 - [New: a leader's salvage of a lost index blob deleted intact data](r6-new-leader-salvage.md)
+- [New: a blob lease kept the space that a submission or a commit needed](r6-new-lease-takes-needed-space.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
 - [new: after every load, a long chat started at the same window](r6-new-long-chat-restarts-at-one-window.md)
 - [New: one flipped bit in a job's history blocked every backup, and every job after a restart](r6-new-lost-index-blob.md)
-- [New: commits halted if all members of an exclusion restarted and one disk was damaged](r6-new-members-restart-with-a-damaged-disk.md)
+- [New: commits halt if all members of an exclusion restart and one disk is damaged (open)](r6-new-members-restart-with-a-damaged-disk.md)
 - [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
 - [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
 - [new: after the move to a new cluster, its own operator.toml was revoked](r6-new-move-refused-the-operator.md)
@@ -473,6 +477,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)
 - [New: a job of format 6 was planned on the budgets of clients that cannot read it](r6-new-plan-counts-clients-of-another-format.md)
 - [New: a plan ignored the total remainder of 0.5.0 clients](r6-new-plan-ignores-old-remainder.md)
+- [New: a save in place made a private job's client report that it has no examples](r6-new-private-count-shows-save.md)
 - [new: one slow step changed a private client's schedule](r6-new-probe-shows-overdue-call.md)
 - [New: a background client with PyTorch still aborted its application at the exit](r6-new-pytorch-destructors-abort-exit.md)
 - [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
@@ -484,11 +489,13 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a job is starved beside another if some clients fail only in it](r6-new-refused-updates-starve-job.md)
 - [New: a rehearsal omitted the clients without chats of the job's periods](r6-new-rehearsal-inactive-clients.md)
 - [new: `os.chdir` in the application changed the meaning of a client's relative paths](r6-new-relative-paths-after-chdir.md)
+- [New: a repeated backup stopped saying that the ended jobs are left out](r6-new-repeated-backup-hides-missing-jobs.md)
 - [New: with clients of 0.5.0, version 1's gain was stated as a later version's](r6-new-repeated-difference-as-later-gain.md)
 - [new: one stale update caused two resyncs of its block](r6-new-repeated-resync.md)
 - [New: an idempotent `--from JOB` returned a continuation of an earlier version](r6-new-repetition-returns-earlier-version.md)
 - [New: a replacement never joined if one blob had no intact copy](r6-new-replacement-never-joins-with-lost-blob.md)
 - [New: a replacement joined without the intact blobs below a lost index blob](r6-new-replacement-omits-blobs-below-lost-index.md)
+- [New: status called a restart safe that then waited for an excluded coordinator](r6-new-restart-with-lost-blob-halts-commits.md)
 - [New: the remedy for a lost index of the ended jobs dropped jobs that the backup had](r6-new-restore-drops-saved-jobs.md)
 - [New: after a restore, a signed export stated epsilon 8.2 where it was infinite](r6-new-restore-hides-plain-job.md)
 - [New: after the loss of a revocation segment, the audit log named the wrong devices](r6-new-restore-misattributes-revocations.md)

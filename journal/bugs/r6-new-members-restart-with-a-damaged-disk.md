@@ -15,7 +15,8 @@ That argument covers one lineage. A second model tester broke it on real process
 3. The new lineage confirms a job. All stop, B's disk is wiped, and A and B start first.
 4. They continued the old lineage, and denied the confirmed job. Without the change they halt.
 
-A wrong answer is worse than a halt. The change also let two replicas continue from an old record, beyond the fault model, if one disk was rolled back into an earlier exclusion and the other lost.
+A wrong answer is worse than a halt. The change also let two replicas continue from an old record, beyond the fault model, if one disk was rolled back into an earlier exclusion and the other lost,
+although the third replica ran and only answered 0.15 s later (`members_ignore_running_current_replica`).
 
 **Rejected.** The report suggested the stage in `committed.json`. That file can lag, so it proves no stage, and an empty or old disk would still halt.
 
