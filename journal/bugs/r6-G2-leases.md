@@ -50,8 +50,40 @@ A round that waits 12 periods for clients with spare budget can outlast a term o
 
 - A job keeps silent clients from another's minimum for 60 s instead of 30 s.
 - A job all of whose clients fail exchanges them only after 5 minutes. A silent load or step that lasts longer is discarded then, and succeeds in a later retry.
-- If the clients suffice for only one job, a silent load above 60 s needs retries. In the model, loads of up to 400 s took 16 minutes in the median and 96 at most. 0.5.0 never interrupted them.
+- If the clients suffice for only one job, a silent step above 60 s needs retries, and so do some loads (see below). 0.5.0 never interrupted a load.
 - Backoffs can exceed an hour. A pause and a resumption reset them.
 - An exchange costs the donor the open rounds of the clients that leave. A hung load is replaced only after twice the median load.
 
-The allocator and the lease have 688 lines. They had 592, and the aim of not exceeding that was missed. No format or protocol changed.
+The leases took the allocator from 592 to 688 lines, and the rules for slow loads to about 770. The aim of not exceeding 592 was missed. No format or protocol changed.
+
+## Healthy clients with slow loads
+
+**Found by** a model tester, with the scripts below. All but the last were regressions of the leases, which recorded a load of over 30 s as a failure and ended the term at 60 s.
+
+| Script | Fix | Result |
+|---|---|---|
+| `urgent_job_starves_after_clients_leave_during_load` | Rule 3 ignores a load whose client became absent while invited, or has loaded another model | Version 1 after 69 s (0.5.0: 68 s) |
+| `slow_load_costs_job_its_priority_share` | A job keeps its share during its first load. A commit deletes the failure of a load that ran for at most twice the longest successful one | 13 updates a round, beside 3 |
+| `mixed_load_times_take_healthy_jobs_minimum` | Beside a healthy job, a fast client is no evidence for rule 3 in the first term, unless it was invited as a replacement | The healthy job's longest commit gap is 9 s, and was 104 s |
+| `two_slow_jobs_preempt_each_other` | A first term lasts 300 s while no client has loaded. Any term lasts twice the median load while a client loads | Version 1 after 78 s and 178 s, as in 0.5.0 |
+| `three_slow_jobs_do_not_start` | A client that moves during a load sends no check-in until that load ends, so its new job was blocked after 10 s. It now counts as pending | Version 1 after 72, 180 and 286 s |
+
+**Tests.** The last five properties of `test_allocation_progress.py`, each of which failed for all 27 seeds. All ten held for 300 seeds. In the model, a client that leaves a deadlocked load now sends no check-in, like a real one.
+
+| Failed attempt | Result |
+|---|---|
+| A first-load timeout that renewals extend | A job whose loads hang kept its minimum for 570 s, and a viable job missed its 600 s (seed 5 of the deterministic test) |
+| Only a job whose loaded clients are all replacements takes from a minimum | A job with four hung loads missed its 180 s |
+| The rule for mixed load times also applies if no other job is healthy | Seed 16 of the deterministic test missed its 600 s |
+
+One long timeout for every load was not tried, because two tests exclude it: a job must replace hung loads and commit three versions in 180 s, and one with two hung loads of four must let another commit in 90 s.
+
+**Still worse than 0.5.0**, with expected failures in `tests/coordinator/test_slow_load_limits.py`:
+
+- If the clients suffice for only one job, a silent load is discarded after 300 s, or 60 s after the job's faster clients have loaded. It succeeds in a retry.
+- A job with fast and slow clients still takes a healthy job's minimum in its first retry, about 300 s after the fast loads, or earlier if a replacement has loaded.
+
+**Open, as in 0.5.0.** The invitation of a client that moves during a load expires after 80 s of absence. If that load lasts longer, the new job can lose a backoff.
+
+**Cost.** A job whose loads all hang keeps its minimum and its share for 300 s instead of 60 s, and exchanges clients after 9 minutes instead of 5.
+One with some hung loads takes from a healthy minimum after 5 minutes instead of 30 s, unless a surplus client has loaded.

@@ -35,10 +35,11 @@ class ModelClient:
     trained_round: tuple | None = None
 
     def is_unloading(self, holder, now):
-        """A client that has left a job during a deadlocked step sends no check-in."""
+        """A client that has left a job during a deadlocked call or a blocking load sends no check-in."""
         call_job, version, end_time = self.call or (holder, None, now)
-        is_deadlocked = version is not None and call_job.faults.get(f"client-{self.index}") in FATAL_FAULTS
-        return is_deadlocked and call_job is not holder and now < end_time
+        is_deadlocked = self.call and call_job.faults.get(f"client-{self.index}") in FATAL_FAULTS
+        is_blocking = is_deadlocked or (self.call and call_job.has_blocking_load and version is None)
+        return is_blocking and call_job is not holder and now < end_time
 
     def create_check_in(self, job_id=None):
         return CheckIn(
@@ -61,6 +62,8 @@ class ModelJob:
     load_seconds: float = TICK_SECONDS
     client_load_seconds: dict = field(default_factory=dict)
     """By client id, instead of load_seconds."""
+    has_blocking_load: bool = False
+    absence_seconds: float = ABSENCE_SECONDS
     faults: dict = field(default_factory=dict)
     """By client id."""
 
@@ -127,7 +130,7 @@ class ModelJob:
         for key, client in list(self.clients.items()):
             if key in self.delivered_ids or (key in ready_ids and not self.is_round_open):
                 client.progress_at = now
-            if now > client.present_until + ABSENCE_SECONDS:
+            if now > client.present_until + self.absence_seconds:
                 del self.clients[key]
         if len(self.delivered_ids) >= self.min_count:
             if len(ready_ids) >= self.cohort_size:
@@ -223,3 +226,14 @@ class ModelFleet:
         elif job.is_round_open and client.trained_round != (job.job_id, len(job.commit_times)):
             seconds = math.inf if fault in ("hung_step", "deadlocked_step") else TICK_SECONDS
             client.call = job, len(job.commit_times), self.now + seconds
+
+
+def run_three_slow_jobs(generator, load_seconds):
+    """Return whether all commit within three loads. A moved client is absent until its previous load ends."""
+    min_count, jobs = generator.randint(2, 5), []
+    fleet = ModelFleet(3 * min_count, generator)
+    fields = {"load_seconds": load_seconds, "has_blocking_load": True, "absence_seconds": 80}
+    for _ in range(3):
+        jobs.append(fleet.add_job(min_count=min_count, cohort_size=3 * min_count, **fields))
+        fleet.run_for(10)
+    return fleet.run_until(lambda: all(job.commit_times for job in jobs), 3 * load_seconds + 60)

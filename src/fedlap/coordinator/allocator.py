@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from fedlap.coordinator.lease import JobActivity, Lease
+from fedlap.coordinator.lease import LOAD_TIMEOUT_FACTOR, JobActivity, Lease, is_loading
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
@@ -97,8 +97,14 @@ class _Claimant:
     """The invited clients that it cannot count on, although they are not absent."""
     failure_times: dict[str, float] = field(default_factory=dict)
     """By client that has not delivered since, when it became silent. The job takes those clients last."""
+    unfinished_load_seconds: dict[str, float] = field(default_factory=dict)
+    """By client in `failure_times` that has not ended its load, how long that load has run."""
+    interrupted_load_ids: set[str] = field(default_factory=set)
+    """Those that became absent while invited, or have loaded another model. Their loads may not be hung."""
+    unloading_ids: set[str] = field(default_factory=set)
+    """The clients that it took during another job's load. They send no check-in until that load ends."""
     pending_count: int = 0
-    """Its silent clients that are present, and those in `lease.transferred_ids`."""
+    """Its present silent clients, the absent ones in `unloading_ids`, and `lease.transferred_ids`."""
     reserved_ids: set[str] = field(default_factory=set)
     """While it is blocked, its min_count longest-invited clients, if one may be in a slow load or step."""
     max_claim_class: int = _MINIMUM
@@ -118,6 +124,12 @@ class _Claimant:
         return self.lease.is_blocked or (self.is_infeasible and self.missing_count > 0)
 
     @property
+    def is_healthy(self) -> bool:
+        return not self.is_stalled and (
+            self.demand.activity.latest_version > 0 or self.lease.is_in_first_load
+        )
+
+    @property
     def margin_count(self) -> int:
         return int(_MARGIN_SHARE * self.demand.cohort_size)
 
@@ -133,7 +145,7 @@ class _Claimant:
         # Jobs reach their minimum one after another, because equal shares could leave all below it.
         if count <= demand.min_count + self.margin_count:
             return _MINIMUM if count <= demand.min_count else _MARGIN, *order
-        if self.lease.failure_count or self.max_claim_class != _MINIMUM:
+        if self.lease.failure_count or (self.max_claim_class != _MINIMUM and not self.lease.is_in_first_load):
             return _BLOCKED, *order  # It gets only what one commit needs.
         share = count / demand.cohort_size
         return _COHORT if share <= 1 else _SURPLUS, share / demand.priority, demand.submitted_at
@@ -141,6 +153,8 @@ class _Claimant:
     def compute_claim(self, count: int) -> _Rank:
         """Return the rank of its claim on a further client, which would be the `count`-th."""
         rank = self.compute_rank(count)
+        if self.max_claim_class != _MINIMUM and rank[0] > _MARGIN:
+            return _BLOCKED, -self.demand.priority, self.demand.submitted_at
         return max(rank[0], self.max_claim_class), *rank[1:]
 
     def refresh_demand(self, transferred_clients: Sequence[InvitedClient], now: float) -> None:
@@ -149,12 +163,7 @@ class _Claimant:
             self.spares = {key: spare for key, spare in self.spares.items() if spare[0] >= min_time}
         activity, lease, clients = self.demand.activity, self.lease, self.job.clients
         if activity.latest_version > lease.activity.latest_version:
-            min_time = now - _FAILURE_RETENTION_TIMEOUTS * activity.timeout_seconds
-            self.failure_times = {
-                key: failed_at
-                for key, failed_at in self.failure_times.items()
-                if failed_at >= min_time and not (key in clients and clients[key].has_delivered)
-            }
+            self._delete_outdated_failures(now)
         lease.record_activity(activity, [*clients.values(), *transferred_clients], now)
         lease.transferred_ids &= {
             client.client_id for client in transferred_clients if now <= client.present_until
@@ -164,9 +173,21 @@ class _Claimant:
             self.failure_times |= dict.fromkeys(new_ids, now)
             if self.client_count < self.demand.min_count:
                 self.window_start, self.window_count = -math.inf, self.client_count
+        for key in self.failure_times.keys() & clients.keys():
+            self.interrupted_load_ids.discard(key)
+            if not is_loading(clients[key]):
+                self.unfinished_load_seconds.pop(key, None)
+            elif now > clients[key].present_until and key in self.unfinished_load_seconds:
+                self.interrupted_load_ids.add(key)
+            elif key in self.silent_ids:
+                self.unfinished_load_seconds[key] = now - clients[key].invited_at
         # A suspended client may return only after an hour, so a minimum must not depend on it.
         suspended_ids = {item.client_id for item in activity.lagging_clients if now > item.present_until}
         self.pending_count = len(self.silent_ids - suspended_ids) + len(lease.transferred_ids)
+        self.unloading_ids = {
+            key for key in self.unloading_ids if key in clients and is_loading(clients[key])
+        }
+        self.pending_count += sum(now > clients[key].expected_until for key in self.unloading_ids)
         if self.client_count - len(suspended_ids - self.silent_ids) < self.demand.min_count:
             self.silent_ids |= suspended_ids
         self.reserved_ids, min_count = set(), self.demand.min_count
@@ -176,6 +197,38 @@ class _Claimant:
                 self.reserved_ids = {client.client_id for client in oldest}
         elif self.missing_count <= 0:
             lease.start_term(now)
+
+    def _delete_outdated_failures(self, now: float) -> None:
+        """A load has not failed if it had no more time than the job's successful loads may take."""
+        clients, durations = self.job.clients, self.unfinished_load_seconds
+        if not self.failure_times:
+            return
+        min_time = now - _FAILURE_RETENTION_TIMEOUTS * self.demand.activity.timeout_seconds
+        max_load_seconds = max((client.load_seconds or 0.0 for client in clients.values()), default=0.0)
+        self.failure_times = {
+            key: failed_at
+            for key, failed_at in self.failure_times.items()
+            if failed_at >= min_time
+            and not (key in clients and clients[key].has_delivered)
+            and (
+                key in self.silent_ids
+                or durations.get(key, math.inf) > LOAD_TIMEOUT_FACTOR * max_load_seconds
+            )
+        }
+        self.unfinished_load_seconds = {key: durations[key] for key in durations.keys() & self.failure_times}
+        self.interrupted_load_ids &= self.failure_times.keys()
+
+    def list_slow_loading_ids(self) -> set[str]:
+        """Return the silent clients whose loads may only be slow, although those of others have ended.
+
+        A load counts as hung after a term, or once a client that was invited to replace one has loaded.
+        """
+        loading_ids = self.silent_ids & self.unfinished_load_seconds.keys()
+        if not loading_ids or self.lease.failure_count or self.missing_count > 0:
+            return set()
+        times = (client.invited_at for client in self.job.clients.values() if not is_loading(client))
+        first_failed_at = min(self.failure_times[key] for key in loading_ids)
+        return loading_ids if all(invited_at < first_failed_at for invited_at in times) else set()
 
     def list_present_clients(self, now: float) -> list[InvitedClient]:
         return [item for item in self.job.clients.values() if now <= min(item.present_until, item.task_end)]
@@ -335,13 +388,18 @@ class ClientAllocator:
         from another's minimum only with evidence that its calls return."""
         lease = claimant.lease
         failed_ids = {key for key, at in claimant.failure_times.items() if at > lease.finished_at}
+        clients = self._list_foreign_clients(claimant, failed_ids)
+        loaded_ids = {client.client_id for client in clients if client.report.pending_bytes is not None}
+        claimant.interrupted_load_ids |= loaded_ids & claimant.unfinished_load_seconds.keys()
+        failed_ids -= claimant.interrupted_load_ids
+        if any(item.is_healthy for item in self._claimants.values() if item is not claimant):
+            failed_ids |= claimant.list_slow_loading_ids()
         states = map(claimant.classify_client, claimant.list_present_clients(now) if failed_ids else ())
         if not failed_ids or Counter(states)["working"] >= claimant.demand.min_count:
             return _MINIMUM
         if claimant.missing_count <= 0:
             return _RETRY if lease.failure_count else _REPLACEMENT
-        clients = self._list_foreign_clients(claimant, failed_ids)
-        return _MINIMUM if any(client.report.pending_bytes is not None for client in clients) else _RETRY
+        return _MINIMUM if loaded_ids else _RETRY
 
     def _set_standby_ids(self) -> None:
         client_ids = {key for item in self._claimants.values() for key in item.lease.transferred_ids}
@@ -426,6 +484,8 @@ class ClientAllocator:
             if receiver.offer_invited_client(client, now):
                 donor.withdraw_client(client.client_id, now)
                 lease.has_moved_clients = True
+                if is_loading(client):
+                    receiver.unloading_ids.add(client.client_id)
         failed_ids = (receiver.failure_times.keys() & receiver.job.clients.keys()) - receiver.silent_ids
         is_short = (
             receiver.client_count - len(failed_ids) < receiver.demand.min_count and not activity.has_outage

@@ -18,7 +18,13 @@ _MAX_RENEWAL_COUNT = 2
 # The backoff is this multiple of failure_count and the expired timeout, so retries cost less and less.
 _BACKOFF_FACTOR = 4
 # A load may take this multiple of the median, whatever the timeout.
-_LOAD_TIMEOUT_FACTOR = 2
+LOAD_TIMEOUT_FACTOR = 2
+# The timeout of a first term while no client has loaded the model, so that the load's duration is unknown.
+_FIRST_LOAD_TIMEOUT_SECONDS = 300.0
+
+
+def is_loading(client: InvitedClient) -> bool:
+    return client.load_seconds is None and client.report.pending_bytes != 0 and client.pace is None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -43,7 +49,7 @@ class JobActivity:
 
     def may_be_loading(self, client: InvitedClient, now: float) -> bool:
         """Return whether `client` may be in a load of this job, which it ends before any other call."""
-        max_seconds = _LOAD_TIMEOUT_FACTOR * self.load_seconds
+        max_seconds = LOAD_TIMEOUT_FACTOR * self.load_seconds
         return client.load_seconds is None and now < client.invited_at + max_seconds
 
 
@@ -56,6 +62,8 @@ class Lease:
         self.committed_at = -math.inf
         self.finished_at = -math.inf
         """The time of the latest commit or `has_finished_client`."""
+        self.is_in_first_load = False
+        """No term has expired, and all clients have been loading for under _FIRST_LOAD_TIMEOUT_SECONDS."""
         self.has_moved_clients = False
         """In the current term."""
         self.transferred_ids: set[str] = set()
@@ -116,6 +124,11 @@ class Lease:
             self._end_term()
         if has_committed or activity.has_finished_client:
             self.finished_at = now
+        self.is_in_first_load = self.failure_count == 0 and all(
+            is_loading(client) and now < client.invited_at + _FIRST_LOAD_TIMEOUT_SECONDS
+            for client in clients
+            if now <= client.present_until or not is_loading(client)
+        )
         has_advanced = activity.completed_step_count > self._max_step_count
         self._max_step_count = max(self._max_step_count, activity.completed_step_count)
         if self._progress_at is None:
@@ -164,7 +177,12 @@ class Lease:
     def _job_timeout_seconds(self) -> float:
         if self.activity.is_idle or self.activity.has_outage:
             return self.activity.timeout_seconds
-        return _JOB_TIMEOUT_FACTOR * self._client_timeout_seconds
+        has_loading_client = any(map(is_loading, self.activity.lagging_clients))
+        return max(
+            _JOB_TIMEOUT_FACTOR * self._client_timeout_seconds,
+            _FIRST_LOAD_TIMEOUT_SECONDS * self.is_in_first_load,
+            LOAD_TIMEOUT_FACTOR * self.activity.load_seconds * has_loading_client,
+        )
 
     def _find_last_work_time(self, clients: Collection[InvitedClient], now: float) -> float:
         """Use a renewal if only clients that were invited after `_invited_before` have worked recently."""
