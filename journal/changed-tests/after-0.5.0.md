@@ -1,6 +1,6 @@
 # Review of the checks that changed after 0.5.0
 
-Two models that wrote none of the changes compared 52950b07 with 6fd46586, and that with b9194419: `tests/`, the audit, the promise check and the scenarios. They read every hunk that removes a line, and every
+Two models that wrote none of the changes compared 52950b07 with 6fd46586, and that with fb30e035: `tests/`, the audit, the promise check and the scenarios. They read every hunk that removes a line, and every
 existing function that only gained lines, such as a mark, a fixture or a wait. They did not read the new tests, except as successors, and where a fix in the second range rewrote its own expected failure. No goal changed.
 The authors' notes on intermittent tests of [clients](intermittent-clients.md), [servers](intermittent-servers.md) and [the fleet](intermittent-fleet.md) give the causes.
 
@@ -19,6 +19,8 @@ The authors' notes on intermittent tests of [clients](intermittent-clients.md), 
 | A round trains while the previous update is undelivered | With `ignore_deadlines`, the test passed although a planted bug prevented that for every round with a deadline | A test in `test_machine.py` has deadlines on a virtual clock, and catches it |
 | Round-trip times between replicas | `replication/conftest.py` fixes them at 1 ms, so no test of that directory ran their measurement | `test_round_trips.py` does, on a virtual clock. A maximum instead of the minimum fails |
 | The refused clients of `test_allocator.py` | They began to report a pace, for a rule that was later replaced | Each test runs with and without one |
+| Three slow jobs start within two loads | A test with blocking loads and a limit of three replaced it | It still passes, so both run |
+| No member recovers from one disk if too many records are lost | It was deleted with a reverted fix, although the rule must hold without that fix | The same test again |
 
 ## Weaker, and accepted
 
@@ -44,8 +46,9 @@ The authors' notes on intermittent tests of [clients](intermittent-clients.md), 
 | `run_key_holders` compacts no ledger | Only a run of over 2 s did, by chance, and `MemoryRecord` lacks the grace period that makes it safe. `test_cost_ledger.py` keeps its compactions during rounds |
 | No scrub in the test of a damaged inode, and no status poll in that of a resumed download | Neither ran in a fast run, and each test's stub answered it wrongly. The faults and assertions are unchanged |
 | Followers learn the leader's timeout within 1 s | That was a sleep in real time. The test now waits for the value, and keeps its stall |
-| The timeouts of `test_failure_case_04_resources_level_off_over_300_rounds` and `test_revocation_sequences.py` | They rose from 240 and 300 s to 600 and 900 s. They only end a hung run, and no promise states them. Rounds, seeds and assertions are unchanged |
+| The timeouts of `test_failure_case_04_resources_level_off_over_300_rounds`, `test_revocation_sequences.py`, and one simulation each in `test_promises.py` and `test_slowness.py` | They rose from 240 and 300 s to 600 and 900 s of real time. They only end a hung run, and no promise states them. Rounds, seeds and assertions are unchanged |
 | A client's thread outlives the main thread | [The fix was reverted](../bugs/r6-new-client-dies-with-main-thread.md), and two tests of its code went with it. Expected failure, known issue |
+| All members restart together with a damaged disk | [The fix was reverted](../bugs/r6-new-members-restart-with-a-damaged-disk.md), with two mutations of its code. Expected failure, known issue |
 | The range check refuses forged statistics | It samples, so one trial failed by chance. Now fewer than 10 of 200 may pass, which detects a partly broken check far more often. For a few huge values the limit fell from 10% to 5% |
 | Hypothesis has no deadline | No property concerns time. Strategies and example counts are unchanged, and with `CI` set they stay derandomised |
 
@@ -65,7 +68,6 @@ The authors' notes on intermittent tests of [clients](intermittent-clients.md), 
 | The tests that moved to `test_scheduled_steps.py` | The same trainers and assertions, with a scripted service. Ignoring the real steps' durations fails one, and ignoring the remaining time fails all three |
 | The simplified job of `test_allocator.py` | Its clients now report `pending_bytes`, without which four cases fail. The former model was wrong: it committed with clients that [join no cohort](../../docs/protocol.md). `test_allocation_progress.py` has clients that load |
 | `test_stop_after_job.py` | The client must still exit, and now install the final version first |
-| `own_stage_suffices` | The mutation follows the new code, with the same schedule, and two more were added |
 | `gc.freeze`, `find_leader`, `start_second_job`, `ignores_registrations`, `send_all_stripes`, `disable_check_in_timeouts`, the interval of the spool scan, the late client's wait for its reference, and the virtual clock's heartbeat | Each establishes a precondition that a fast run had by chance. No assertion changed |
 | Offline backups, `first@0`, the expiry of an origin, the tokenizer, exports, archives, mutations and the remaining files | The same or further assertions, with a new argument, name or message |
 

@@ -179,6 +179,16 @@ def test_slow_jobs_that_run_in_turn_need_one_load_each(seed):
         assert fleet.run_until(lambda job=job: len(job.commit_times) == 5, load_seconds + 60)
 
 
+def test_three_slow_jobs_start_within_two_loads_if_the_clients_suffice_for_all_minima(seed):
+    generator, jobs = random.Random(seed), []
+    min_count, load_seconds = generator.randint(2, 5), generator.uniform(70, 140)
+    fleet = ModelFleet(3 * min_count, generator)
+    for _ in range(3):
+        jobs.append(fleet.add_job(min_count=min_count, cohort_size=2 * min_count, load_seconds=load_seconds))
+        fleet.run_for(10)
+    assert fleet.run_until(lambda: all(job.commit_times for job in jobs), 2 * load_seconds + 30)
+
+
 def test_three_slow_jobs_start_within_three_loads_if_the_clients_suffice_for_all_minima(seed):
     generator = random.Random(seed)
     assert run_three_slow_jobs(generator, generator.uniform(60, 85))

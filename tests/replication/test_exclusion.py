@@ -127,6 +127,22 @@ def test_all_members_restart_together_with_damaged_disks(replica_count, dead_cou
         assert not run_in_virtual_time(restart_all_members(seed, replica_count, dead_count, kind))
 
 
+def test_no_member_recovers_from_one_disk_if_more_records_are_lost_than_tolerated():
+    async def run_schedule():
+        cluster, holder, (dead, *wiped_machines) = await start_cluster(5)
+        dead.process.kill()
+        await wait_for_stage([holder, *wiped_machines], 2)
+        replace_disk(holder, holder.image)
+        for machine in wiped_machines:
+            replace_disk(machine, DiskImage())
+        await asyncio.sleep(10.0)
+        is_recovered = any(machine.participant.replica.is_recovered for machine in (holder, *wiped_machines))
+        cluster.stop_machines()
+        return is_recovered
+
+    assert not run_in_virtual_time(run_schedule())
+
+
 @pytest.mark.parametrize("is_silent", [False, True])
 @pytest.mark.parametrize("leader_fate", ["dies", "stops", "stays"])
 @pytest.mark.parametrize("replica_count", [3, 5])
