@@ -23,4 +23,4 @@ After deletions, a running client can evaluate fewer chats than `eval --held-out
 
 ## What stays open
 
-A writer that pauses for over 1 s, or needs over 3 s, still shortens that round. A client that *starts* on a partial file cannot tell it from one after deletions until it has read the whole file, which is [K7's open case](r6-K7-trained-chat-held-out.md).
+A writer that pauses for over 1 s, or needs over 3 s, still shortens that round (`test_round_draws_every_chat_after_a_save_that_exceeds_the_timeout`, expected to fail). A client that *starts* on a partial file cannot tell it from one after deletions until it has read the whole file, which is [K7's open case](r6-K7-trained-chat-held-out.md).

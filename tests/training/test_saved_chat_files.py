@@ -117,6 +117,18 @@ def test_round_waits_for_a_save_in_place(tmp_path, monkeypatch, is_round_started
     assert poll.call_count == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow save equals a deletion")
+def test_round_draws_every_chat_after_a_save_that_exceeds_the_timeout(tmp_path):
+    dataset = create_dataset(path := write_replies(tmp_path / "chats", REPLIES))
+    expected_replies = sorted(draw_replies(dataset, 99))
+
+    content = truncate_file(path, 5)
+    dataset.start_round(1)
+    path.write_bytes(content)
+
+    assert sorted(map(decode_reply, dataset.draw_batch(99))) == expected_replies
+
+
 def test_truncation_during_the_indexing_repeats_it(tmp_path, monkeypatch):
     dataset = create_dataset(path := write_replies(tmp_path / "chats", REPLIES))
     expected_replies, open_lines = sorted(draw_replies(dataset, 99)), files.open_lines
