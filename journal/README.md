@@ -146,6 +146,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [A million emulated phones on one machine](million-phones.md) |
 |  | [The target at its real size](million-real-scale.md) |
 |  | [The target's runs](target-runs.md) |
+|  | [Where the main job's time goes](where-the-time-goes.md) |
 |  | [Release 0.5.0 beside 0.4.0, the baseline and Flower](comparison-with-earlier-releases.md) |
 |  | [Comparing with Flower](flower-baseline.md) |
 |  | [Release 0.3.0 beside 0.2.0 and Flower, on idle machines](release-benchmarks.md) |

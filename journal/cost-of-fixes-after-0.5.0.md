@@ -1,6 +1,7 @@
 # What the fixes after 0.5.0 cost together
 
 **With 200 MB blocks, the servers need twice the CPU time per update: 0.71 s instead of 0.35 s, against a goal of 0.30 s.** With the small blocks of `uniform` they need 5% more, and every goal holds.
+That is for the dense updates of `large_blocks`. **With the main job's default updates in `real_scale`, they need 47% more, and `effective_ratio` rose from 1.185 to 1.232.**
 
 In each comparison, 52950b07 (0.5.0) and a commit with fixes ran alternately, three times each without a warm-up run, on an otherwise idle virtual machine with 32 AMD EPYC cores.
 Nothing was tuned. Each commit ran under its own emulator, and every run passed the audit.
@@ -40,6 +41,32 @@ the CPU time per update rose by 131%, the median commit by 26% and the ratio by 
 **The likely cause is 124e9888, whose [range check sums every word](bugs/r6-D6-unsampled-values.md).** It adds one pass over each update at the aggregator and one at the key holders' leader.
 Those two roles rose by almost the same amount, 155 and 151 s, or about 0.18 s per update each, and the other roles did not rise. Neither a profile nor a run with `range_check = "sampled"` confirms it.
 
+## `real_scale`
+
+This is the main job with 200 MB blocks, 2,000 clients a round and epsilon 8, cut to 2 rounds and 3 blocks, without server faults. [Where the time goes](where-the-time-goes.md) has the commands and the phases.
+The goals are for 20 rounds; two rounds overweight the start and the end. The median of two commits is their mean.
+
+| `real_scale`, 2 of 20 rounds | Goal | 52950b07 | e61fc5bd | Change |
+|---|---|---|---|---|
+| `effective_ratio` | 1.06 | **1.185, 1.202, 1.182** | **1.232, 1.254, 1.214** | +0.047 |
+| `counted_work` | 0.95 | **0.935, 0.932, 0.937** | **0.910, 0.911, 0.924** | -0.024 |
+| Server CPU per update, s | 0.10 | **0.129, 0.119, 0.104** | **0.175, 0.191, 0.174** | +47% |
+| Duration, s | | 354.4, 358.4, 354.4 | 358.6, 365.6, 359.1 | +1.3% |
+| Median commit, s | | 2.76, 1.97, 1.32 | 11.49, 5.98, 3.10 | +204% |
+| Longest commit, s | | 3.96, 2.37, 1.34 | 20.98, 9.58, 3.27 | +304% |
+| Median `unmask` step, s | | 0.81, 0.57, 0.34 | 1.32, 2.00, 0.88 | +132% |
+| Median upload request, s | | 14.4, 13.6, 12.8 | 16.2, 16.1, 16.0 | +19% |
+| Late updates without a fault | | 85, 60, 28 | 135, 243, 92 | +125% |
+| CPU of the aggregators, s | | 360, 315, 273 | 422, 447, 417 | +34% |
+| CPU of the key holders, s | | 139, 142, 127 | 255, 269, 259 | +86% |
+| CPU of the coordinators, s | | 55, 57, 49 | 58, 63, 59 | +7% |
+| CPU of the emulated fleet, s | | 1,094, 1,070, 948 | 996, 1,035, 983 | -7%, within the old range |
+| Host wait, s | | 1,109, 142, 2.4 | 3.1, 3.9, 2.8 | |
+
+Every run of e61fc5bd was worse than every run of 52950b07 in the ratio, the counted work, the CPU time per update and the median commit, although the host was busier during two runs of 52950b07.
+In the third pair, both met a quiet host: the CPU time per update rose by 68%, the median commit by 135% and the ratio by 0.032.
+The aggregators and the key holders again rose by similar amounts, 107 and 120 s, which fits the range check. No run with `range_check = "sampled"` confirms it here either.
+
 ## `uniform`
 
 ```sh
@@ -69,4 +96,5 @@ An earlier comparison ran e0cc848d, which has the fixes of the clients' tensors 
 ## Not measured
 
 - `large_blocks` at its full length, or at a commit after 1b94fb63.
+- `real_scale` beyond two rounds, or with its server faults.
 - No run attributes a cost to one fix. Each file in [bugs](bugs/README.md) has its own fix's cost in availability and formats.
