@@ -12,4 +12,5 @@ Every simulation and promise check with restarts of clients could report this fa
 
 **Tests.** `tests/audit/test_resyncs.py`. A download before the update, before another round, of another block, of a patch or after the next round's start is still a violation. The recorded history of the failure now passes `check_resyncs`.
 
-**Cost.** None.
+**Cost.** The audit is weaker in one case, which a model tester found by reading: it passes a client that ignores a first `stale` answer after such a download, whose block is then freshly verified anyway.
+Requiring an earlier answer would be wrong, because a restarted client resyncs for an update whose request had none.

@@ -12,3 +12,4 @@ One failure was a bug: [the audit required a second resync](../bugs/r6-new-audit
 | `audit/test_privacy_checks.py::test_updates_without_a_mask` | It waits for a sample of a spool file. The interval between scans is 50 times the duration of the last one, so a pause of 2.4 s exceeds the timeout | Found by reading | 0 of 12 (jumps, 3 s) | The interval is always the minimum. No assertion changed |
 | `audit/test_privacy_checks.py::test_error_of_a_mean_without_noise_is_that_of_the_rounding`, `test_update_above_the_clipping_norm` | After a slow upload a phone omits stripes, which raises the error and lowers the norm | Found by reading | Not counted | Phones send all stripes, as in every fast run and in the neighbouring test. No assertion changed |
 | `fleet/test_population.py::test_few_phones_are_new_and_ask_a_coordinator_first` | A first check-in times out after 3 s, and is repeated at the coordinator. The test counts requests. The module's other tests measure the intervals between requests | 3 of 10 (jumps, 3 s) | 0 of 12 (jumps, 3 s) | Check-ins have no timeout in this module. No assertion changed, and none concerns a timeout |
+| `FleetRun.wait_for_install` | One timeout of 120 s covered a whole job. `test_misbehaving_phones_finish_a_job_that_passes_the_audit` usually takes 35 s, and had reached the last of its 14 rounds | 1 full run with a load average above 80 on 32 cores | Not counted | The 120 s apply to each version, and pytest's 300 s to the test. A stall is caught as before; a job that is only slow is not, and no test here concerns a duration |

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
@@ -53,13 +54,16 @@ class FleetRun:
         return list(self.history.get_records(record_type))
 
     async def wait_for_install(self, version: int, phone_count: int = 1, job_id: str = "fleet") -> None:
-        def count_phones() -> int:
+        """Each version has its own timeout, because a busy machine prolongs every round."""
+
+        def has_enough_installs(number: int) -> bool:
             for task in filter(asyncio.Task.done, self.tasks):
                 task.result()
             installs = (item for item in self.list_records(VersionInstalled) if item.job_id == job_id)
-            return len({item.client_id for item in installs if item.version >= version})
+            return len({item.client_id for item in installs if item.version >= number}) >= phone_count
 
-        await wait_until(lambda: count_phones() >= phone_count)
+        for number in range(version + 1):
+            await wait_until(functools.partial(has_enough_installs, number))
 
 
 def open_model_store(directory: Path) -> BlobStore:
