@@ -4,13 +4,10 @@ import asyncio
 import os
 from unittest.mock import Mock
 
-import pytest
-
 from fedlap.client import runner
 from tests.client.virtual_threads import use_virtual_clock
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED: a forked child wakes its parent's event loop")
 @use_virtual_clock
 async def test_exit_handler_does_not_wake_the_event_loop_in_a_forked_child(monkeypatch):
     """A wakeup writes to a file descriptor, which the child may have closed or reused."""

@@ -4,6 +4,7 @@ import asyncio
 import atexit
 import contextlib
 import logging
+import os
 from pathlib import Path
 
 import uvloop
@@ -30,10 +31,12 @@ _EXIT_DELAY_SECONDS = 60.0
 
 async def _wait_for_interpreter_exit(exit_event: asyncio.Event) -> None:
     """Set `exit_event` at the interpreter's exit, before the handler that waits for the trainer's call."""
-    loop = asyncio.get_running_loop()
+    loop, process_id = asyncio.get_running_loop(), os.getpid()
 
     @atexit.register  # Handlers run in reverse order, and that of worker_thread is registered on import.
     def notify_loop() -> None:
+        if os.getpid() != process_id:  # A forked child may have closed or reused the loop's file descriptors.
+            return
         with contextlib.suppress(RuntimeError):  # The application has closed the loop.
             loop.call_soon_threadsafe(exit_event.set)
 
