@@ -9,6 +9,7 @@
 **Not taken.** A shorter interval. Clients compute the schedule, and those of 0.5.0 would report a difference in the unit of another clip. The additional evaluations keep all earlier ones, and have the clip of the one before.
 Such a client sends no difference for them, or in a private job repeats its last one, which only delays a pause. The stated gain uses none of them.
 
-**Tests.** `test_quality_reports.py`. The limit on the number of evaluations in `protocol/test_evaluation.py` allows four more for such jobs. The script passes.
+**Tests.** `test_quality_reports.py`. The limit on the number of evaluations in `protocol/test_evaluation.py` allows four more for such jobs. The script passed in 19 of 20 runs, with a pause at version 23 or 33.
+In the other, on a busy machine, the job ended as `finished_diverged` with a rise of 0.15 nats, and its status stated that a pause needed 0.19. That run was not diagnosed.
 
 **Cost.** At most four more evaluations a job, each as long as about three steps.
