@@ -100,3 +100,18 @@ A second model checked this change, and two in `aggregator/test_uploads.py`:
 | Its former failures | **No product bug found.** With six copies on one busy core, 16 of 18 runs of the former test failed, all at the last assertion, the list of attempts. Every job completed with the right digests. In the traces that were read, each further attempt followed one without a reply and began with a query. The traces do not show which timeout ended an attempt |
 | The mean of mixed widths | As strict. The same 37 payloads of four widths are compared exactly. `upload_bits=16` only admits them, and a new test covers the refusal |
 | Non-finite or huge updates | As strict. Both widths must still be refused for `values`, four times. Without `upload_bits`, the wider ones would be refused for `size` before that check |
+
+## The last changes
+
+Another model that wrote none of them read b9194419, fb30e035, 8a130376, 5126de0a and 82398646.
+
+| Check | Verdict |
+|---|---|
+| The two range check tests of b9194419 | **Stricter on balance.** A planted check that accepts every tenth refused update fails all five cases. Forged statistics may now pass in under 5% of 200 trials, instead of none of one |
+| Its two altered versions | As strict, by reading. The same manifests are altered, and the same single violation is required |
+| `send_all_stripes`, the spool scan's interval and `disable_check_in_timeouts` | As strict, by reading: no assertion changed. `test_population.py` no longer runs with the production check-in timeout, on which it asserts nothing |
+| The allocation model of fb30e035 | As strict. A client that leaves a deadlocked load now sends no check-in, which changes the workload. The former model and tests also pass with the new allocator: 270 of 270, without their `xfail` marks |
+| Three slow jobs start within two loads | **Weaker in fb30e035, and restored** by 8a130376 with the same text |
+| No member recovers from one disk | As strict. 8a130376 restores the text that 34ef709e deleted |
+| `FleetRun.wait_for_install` | **Weaker in duration only, and accepted.** The final condition is the same, and a stall still fails after 120 s. A slow job now has pytest's 300 s instead of 120 s. No caller expects the timeout |
+| `check_resyncs` | **Weaker, and accepted.** A full download of the block between the update's creation and a `stale` answer counts as its resync, even without a restart. [The former rule reported a correct client](../bugs/r6-new-audit-required-a-second-resync.md). Five other downloads must still be violations, and the check of each round's base model is unchanged |
