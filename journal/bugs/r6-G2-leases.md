@@ -87,3 +87,17 @@ One long timeout for every load was not tried, because two tests exclude it: a j
 
 **Cost.** A job whose loads all hang keeps its minimum and its share for 300 s instead of 60 s, and exchanges clients after 9 minutes instead of 5.
 One with some hung loads takes from a healthy minimum after 5 minutes instead of 30 s, unless a surplus client has loaded.
+
+## Reloads, priorities and evaluations
+
+**Found by** a model tester. All are regressions against 0.5.0, and each cause has a test in `tests/coordinator/test_slow_load_limits.py`.
+
+**A reload** (`reload_after_restart_blocks_urgent_job`, `reload_after_restart_stalls_both_jobs`, `reload_after_restart_takes_healthy_minimum`). An invitation survives its client's restart with `load_seconds` and `pace` set, so no load timeout applied.
+A reload of 75 s blocked its job, or made it take a healthy job's minimum.
+The reload is open, with an expected failure.
+
+**A first load's replacements** (`slow_load_drains_higher_priority_job`). Loading clients were silent after 30 s, and their replacement claim beat every cohort claim. A priority 0.1 job reduced a priority 10 job from 12 clients to 3.
+The claim is open, with an expected failure.
+
+**An evaluation** (`slow_evaluation_loses_clients`). Its only round reports nothing until both versions are evaluated, so its term ended after 60 s. The result took 523 s instead of 102 s.
+The evaluation is open, with an expected failure.

@@ -62,6 +62,7 @@ class ModelJob:
     load_seconds: float = TICK_SECONDS
     client_load_seconds: dict = field(default_factory=dict)
     """By client id, instead of load_seconds."""
+    step_seconds: float = TICK_SECONDS
     has_blocking_load: bool = False
     absence_seconds: float = ABSENCE_SECONDS
     faults: dict = field(default_factory=dict)
@@ -224,7 +225,7 @@ class ModelFleet:
                 None,
             )
         elif job.is_round_open and client.trained_round != (job.job_id, len(job.commit_times)):
-            seconds = math.inf if fault in ("hung_step", "deadlocked_step") else TICK_SECONDS
+            seconds = math.inf if fault in ("hung_step", "deadlocked_step") else job.step_seconds
             client.call = job, len(job.commit_times), self.now + seconds
 
 

@@ -1,10 +1,10 @@
-"""The open cases in which the allocator treats a slow load as hung, in virtual time."""
+"""Cases in which the allocator must not treat a slow load or evaluation as hung, in virtual time."""
 
 import random
 
 import pytest
 
-from tests.coordinator.allocation_model import ModelFleet, run_three_slow_jobs
+from tests.coordinator.allocation_model import ModelClient, ModelFleet, run_three_slow_jobs
 
 
 @pytest.mark.xfail(strict=True, reason="the invitation of a moved client expires during its previous load")
@@ -31,3 +31,36 @@ def test_a_job_with_loads_of_10_and_400_seconds_leaves_a_healthy_job_its_minimum
     fast_id = min(fleet.clients.keys() - background.clients.keys())
     fleet.add_job(min_count=4, cohort_size=4, priority=2, load_seconds=400, client_load_seconds={fast_id: 10})
     assert not fleet.run_until(lambda: len(background.clients) < background.min_count, 460)
+
+
+@pytest.mark.xfail(strict=True, reason="a reload is not recognised as a load")
+@pytest.mark.parametrize(("client_count", "restart_count"), [(4, 1), (4, 4), (8, 1)])
+def test_no_client_moves_during_a_reload_of_75_seconds(client_count, restart_count):
+    fleet = ModelFleet(client_count, random.Random(0))
+    urgent = fleet.add_job(min_count=4, cohort_size=4, priority=10, load_seconds=75)
+    background = fleet.add_job(min_count=4, cohort_size=4)
+    assert fleet.run_until(lambda: len(urgent.commit_times) == 3, 200)
+    client_ids = set(urgent.clients), set(background.clients)
+    for key in sorted(urgent.clients)[:restart_count]:
+        fleet.clients[key] = ModelClient(fleet.clients[key].index)
+    assert not fleet.run_until(lambda: (set(urgent.clients), set(background.clients)) != client_ids, 100)
+    assert len(urgent.commit_times) > 3
+
+
+@pytest.mark.xfail(strict=True, reason="a replacement claim beats every cohort claim, whatever the priority")
+def test_a_first_load_of_130_seconds_leaves_a_job_of_higher_priority_its_cohort():
+    fleet = ModelFleet(16, random.Random(0))
+    urgent = fleet.add_job(min_count=3, cohort_size=12, priority=10)
+    fleet.run_for(30)
+    background = fleet.add_job(min_count=3, cohort_size=12, priority=0.1, load_seconds=130)
+    assert not fleet.run_until(lambda: len(urgent.clients) < urgent.cohort_size, 200)
+    assert background.commit_times
+
+
+@pytest.mark.xfail(strict=True, reason="the first term expires during the evaluation's only round")
+def test_an_evaluation_with_a_round_of_80_seconds_ends_in_its_first_term():
+    fleet = ModelFleet(6, random.Random(0))
+    fleet.add_job(min_count=4, cohort_size=8)
+    fleet.run_for(30)
+    evaluation = fleet.add_job(min_count=4, cohort_size=8, priority=5, round_count=1, step_seconds=80)
+    assert fleet.run_until(lambda: evaluation.commit_times, 130)
