@@ -94,7 +94,7 @@ One with some hung loads takes from a healthy minimum after 5 minutes instead of
 
 **A reload** (`reload_after_restart_blocks_urgent_job`, `reload_after_restart_stalls_both_jobs`, `reload_after_restart_takes_healthy_minimum`). An invitation survives its client's restart with `load_seconds` and `pace` set, so no load timeout applied.
 A reload of 75 s blocked its job, or made it take a healthy job's minimum.
-The reload is open, with an expected failure.
+The lease now times a reload like a first load, from the report that lacks `pending_bytes`. Only one reload between two deliveries counts, which bounds a crash loop. The scheduler reads neither new field. A hung reload now keeps its job's minimum as long as a hung first load.
 
 **A first load's replacements** (`slow_load_drains_higher_priority_job`). Loading clients were silent after 30 s, and their replacement claim beat every cohort claim. A priority 0.1 job reduced a priority 10 job from 12 clients to 3.
 The claim is open, with an expected failure.

@@ -33,7 +33,6 @@ def test_a_job_with_loads_of_10_and_400_seconds_leaves_a_healthy_job_its_minimum
     assert not fleet.run_until(lambda: len(background.clients) < background.min_count, 460)
 
 
-@pytest.mark.xfail(strict=True, reason="a reload is not recognised as a load")
 @pytest.mark.parametrize(("client_count", "restart_count"), [(4, 1), (4, 4), (8, 1)])
 def test_no_client_moves_during_a_reload_of_75_seconds(client_count, restart_count):
     fleet = ModelFleet(client_count, random.Random(0))

@@ -180,7 +180,7 @@ class _Claimant:
             elif now > clients[key].present_until and key in self.unfinished_load_seconds:
                 self.interrupted_load_ids.add(key)
             elif key in self.silent_ids:
-                self.unfinished_load_seconds[key] = now - clients[key].invited_at
+                self.unfinished_load_seconds[key] = now - clients[key].load_started_at
         # A suspended client may return only after an hour, so a minimum must not depend on it.
         suspended_ids = {item.client_id for item in activity.lagging_clients if now > item.present_until}
         self.pending_count = len(self.silent_ids - suspended_ids) + len(lease.transferred_ids)

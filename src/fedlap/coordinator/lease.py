@@ -24,6 +24,8 @@ _FIRST_LOAD_TIMEOUT_SECONDS = 300.0
 
 
 def is_loading(client: InvitedClient) -> bool:
+    if client.reload_started_at is not None:
+        return True
     return client.load_seconds is None and client.report.pending_bytes != 0 and client.pace is None
 
 
@@ -50,7 +52,8 @@ class JobActivity:
     def may_be_loading(self, client: InvitedClient, now: float) -> bool:
         """Return whether `client` may be in a load of this job, which it ends before any other call."""
         max_seconds = LOAD_TIMEOUT_FACTOR * self.load_seconds
-        return client.load_seconds is None and now < client.invited_at + max_seconds
+        has_pending_load = client.load_seconds is None or client.reload_started_at is not None
+        return has_pending_load and now < client.load_started_at + max_seconds
 
 
 class Lease:
@@ -99,7 +102,7 @@ class Lease:
         return {
             client.client_id
             for client in self.activity.lagging_clients
-            if max(client.worked_at, client.progress_at, client.invited_at) < min_time
+            if max(client.worked_at, client.progress_at, client.load_started_at) < min_time
             and not (client.was_assigned and self.activity.is_uploading)
             and not self.activity.may_be_loading(client, now)
         }
@@ -125,7 +128,7 @@ class Lease:
         if has_committed or activity.has_finished_client:
             self.finished_at = now
         self.is_in_first_load = self.failure_count == 0 and all(
-            is_loading(client) and now < client.invited_at + _FIRST_LOAD_TIMEOUT_SECONDS
+            is_loading(client) and now < client.load_started_at + _FIRST_LOAD_TIMEOUT_SECONDS
             for client in clients
             if now <= client.present_until or not is_loading(client)
         )
@@ -186,7 +189,7 @@ class Lease:
 
     def _find_last_work_time(self, clients: Collection[InvitedClient], now: float) -> float:
         """Use a renewal if only clients that were invited after `_invited_before` have worked recently."""
-        times = [(max(client.worked_at, client.invited_at), client.invited_at) for client in clients]
+        times = [(max(client.worked_at, client.load_started_at), client.invited_at) for client in clients]
         last_time = max((at for at, invited_at in times if invited_at <= self._invited_before), default=0.0)
         if now <= last_time + self._job_timeout_seconds or self._renewal_count == _MAX_RENEWAL_COUNT:
             return last_time

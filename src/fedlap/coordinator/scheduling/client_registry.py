@@ -51,6 +51,14 @@ class InvitedClient:
     """The share of the rounds that it can serve, from the first that a new invitation could fill."""
     restart_count: int = 0
     """The calls of restart_download that had an effect since its last delivery."""
+    reload_started_at: float | None = None
+    """When it reported that its model is no longer loaded, as after a restart. None outside a reload."""
+    has_reloaded: bool = False
+    """Since its last delivery. Only one reload counts, or a crash loop would extend its job's lease."""
+
+    @property
+    def load_started_at(self) -> float:
+        return self.invited_at if self.reload_started_at is None else self.reload_started_at
 
     def restart_download(self, report: CheckIn, max_growth_bytes: float) -> None:
         """Measure progress from `report` on, if the missing bytes have grown by over `max_growth_bytes`."""
@@ -72,6 +80,10 @@ class InvitedClient:
             self.progress_at, self.min_missing_bytes = reported_at, missing_bytes
         if report.pending_bytes == 0 and self.load_seconds is None:
             self.worked_at, self.load_seconds = reported_at, max(reported_at - self.invited_at, 0.0)
+        if report.pending_bytes is None and self.report.pending_bytes is not None and not self.has_reloaded:
+            self.reload_started_at, self.has_reloaded = reported_at, True
+        elif report.pending_bytes is not None and self.reload_started_at is not None:
+            self.worked_at, self.reload_started_at = reported_at, None
         if report.pace not in (None, self.report.pace):
             self.worked_at = reported_at
         self.report, self.reported_at = report, reported_at
@@ -83,7 +95,7 @@ class InvitedClient:
 
     def record_delivery(self, round_number: int, elapsed_seconds: float | None) -> None:
         """Take the fastest delivery as the pace of a client that reports none."""
-        self.has_delivered, self.restart_count = True, 0
+        self.has_delivered, self.restart_count, self.has_reloaded = True, 0, False
         if self.report.pace is None and elapsed_seconds is not None:
             seconds = min(elapsed_seconds, self.pace.train_seconds if self.pace else math.inf)
             self.pace = PaceReport(round_number, max(seconds, 1e-3))
