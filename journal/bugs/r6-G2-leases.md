@@ -97,7 +97,7 @@ A reload of 75 s blocked its job, or made it take a healthy job's minimum.
 The lease now times a reload like a first load, from the report that lacks `pending_bytes`. Only one reload between two deliveries counts, which bounds a crash loop. The scheduler reads neither new field. A hung reload now keeps its job's minimum as long as a hung first load.
 
 **A first load's replacements** (`slow_load_drains_higher_priority_job`). Loading clients were silent after 30 s, and their replacement claim beat every cohort claim. A priority 0.1 job reduced a priority 10 job from 12 clients to 3.
-The claim is open, with an expected failure.
+During a first load, the rank of that claim now counts the silent clients, so beyond the minimum and its margin the priorities decide. A job whose loads all hang may get its replacements only after its first term.
 
 **An evaluation** (`slow_evaluation_loses_clients`). Its only round reports nothing until both versions are evaluated, so its term ended after 60 s. The result took 523 s instead of 102 s.
 The evaluation is open, with an expected failure.

@@ -46,7 +46,6 @@ def test_no_client_moves_during_a_reload_of_75_seconds(client_count, restart_cou
     assert len(urgent.commit_times) > 3
 
 
-@pytest.mark.xfail(strict=True, reason="a replacement claim beats every cohort claim, whatever the priority")
 def test_a_first_load_of_130_seconds_leaves_a_job_of_higher_priority_its_cohort():
     fleet = ModelFleet(16, random.Random(0))
     urgent = fleet.add_job(min_count=3, cohort_size=12, priority=10)

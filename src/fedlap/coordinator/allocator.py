@@ -155,6 +155,9 @@ class _Claimant:
         rank = self.compute_rank(count)
         if self.max_claim_class != _MINIMUM and rank[0] > _MARGIN:
             return _BLOCKED, -self.demand.priority, self.demand.submitted_at
+        if self.max_claim_class == _REPLACEMENT and self.lease.is_in_first_load:
+            # Its silent clients may only be slow, so they count towards its share.
+            rank = self.compute_rank(count + len(self.silent_ids))
         return max(rank[0], self.max_claim_class), *rank[1:]
 
     def refresh_demand(self, transferred_clients: Sequence[InvitedClient], now: float) -> None:
