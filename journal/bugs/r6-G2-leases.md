@@ -100,4 +100,4 @@ The lease now times a reload like a first load, from the report that lacks `pend
 During a first load, the rank of that claim now counts the silent clients, so beyond the minimum and its margin the priorities decide. A job whose loads all hang may get its replacements only after its first term.
 
 **An evaluation** (`slow_evaluation_loses_clients`). Its only round reports nothing until both versions are evaluated, so its term ended after 60 s. The result took 523 s instead of 102 s.
-The evaluation is open, with an expected failure.
+An evaluation's first term now has the first load's timeout of 300 s, so a hung evaluation keeps its minimum for that long. A longer round still needs a retry.

@@ -63,6 +63,7 @@ class ModelJob:
     client_load_seconds: dict = field(default_factory=dict)
     """By client id, instead of load_seconds."""
     step_seconds: float = TICK_SECONDS
+    is_evaluation: bool = False
     has_blocking_load: bool = False
     absence_seconds: float = ABSENCE_SECONDS
     faults: dict = field(default_factory=dict)
@@ -93,6 +94,7 @@ class ModelJob:
             lagging_clients=[item for item in present_clients if item.client_id not in ready_ids],
             load_seconds=median([self.clients[key].load_seconds or 0 for key in ready_ids] or [0]),
             has_finished_client=bool(ready_ids & self.delivered_ids if self.is_round_open else ready_ids),
+            is_evaluation=self.is_evaluation,
         )
         return JobDemand(
             submitted_at=self.submitted_at,

@@ -55,10 +55,14 @@ def test_a_first_load_of_130_seconds_leaves_a_job_of_higher_priority_its_cohort(
     assert background.commit_times
 
 
-@pytest.mark.xfail(strict=True, reason="the first term expires during the evaluation's only round")
-def test_an_evaluation_with_a_round_of_80_seconds_ends_in_its_first_term():
+@pytest.mark.parametrize(
+    "step_seconds",
+    [80, pytest.param(400, marks=pytest.mark.xfail(strict=True, reason="the first term lasts 300 s"))],
+)
+def test_a_slow_evaluation_ends_in_its_first_term(step_seconds):
     fleet = ModelFleet(6, random.Random(0))
     fleet.add_job(min_count=4, cohort_size=8)
     fleet.run_for(30)
-    evaluation = fleet.add_job(min_count=4, cohort_size=8, priority=5, round_count=1, step_seconds=80)
-    assert fleet.run_until(lambda: evaluation.commit_times, 130)
+    fields = {"is_evaluation": True, "round_count": 1, "step_seconds": step_seconds}
+    evaluation = fleet.add_job(min_count=4, cohort_size=8, priority=5, **fields)
+    assert fleet.run_until(lambda: evaluation.commit_times, step_seconds + 50)

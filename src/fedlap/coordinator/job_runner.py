@@ -184,6 +184,7 @@ class JobRunner:
             is_idle=len(readiness.ready) >= min_updates and not (lagging_clients or open_rounds),
             is_uploading=is_uploading,
             has_outage=scheduler.outage is not None,
+            is_evaluation=self.chain.descriptor.spec.kind == "evaluation",
         )
 
     def withdraw_client(self, client_id: str) -> None:

@@ -19,7 +19,7 @@ _MAX_RENEWAL_COUNT = 2
 _BACKOFF_FACTOR = 4
 # A load may take this multiple of the median, whatever the timeout.
 LOAD_TIMEOUT_FACTOR = 2
-# The timeout of a first term while no client has loaded the model, so that the load's duration is unknown.
+# The timeout of a first term whose duration is unknown: in an evaluation, or while all clients are loading.
 _FIRST_LOAD_TIMEOUT_SECONDS = 300.0
 
 
@@ -48,6 +48,8 @@ class JobActivity:
     """An update that the oldest open round needs has advanced within timeout_seconds."""
     has_outage: bool = False
     """The servers accept no update, so a retry would be useless."""
+    is_evaluation: bool = False
+    """Its clients report no progress between their load and their update."""
 
     def may_be_loading(self, client: InvitedClient, now: float) -> bool:
         """Return whether `client` may be in a load of this job, which it ends before any other call."""
@@ -181,9 +183,10 @@ class Lease:
         if self.activity.is_idle or self.activity.has_outage:
             return self.activity.timeout_seconds
         has_loading_client = any(map(is_loading, self.activity.lagging_clients))
+        is_first_evaluation_term = self.activity.is_evaluation and self.failure_count == 0
         return max(
             _JOB_TIMEOUT_FACTOR * self._client_timeout_seconds,
-            _FIRST_LOAD_TIMEOUT_SECONDS * self.is_in_first_load,
+            _FIRST_LOAD_TIMEOUT_SECONDS * (self.is_in_first_load or is_first_evaluation_term),
             LOAD_TIMEOUT_FACTOR * self.activity.load_seconds * has_loading_client,
         )
 
