@@ -101,3 +101,6 @@ During a first load, the rank of that claim now counts the silent clients, so be
 
 **An evaluation** (`slow_evaluation_loses_clients`). Its only round reports nothing until both versions are evaluated, so its term ended after 60 s. The result took 523 s instead of 102 s.
 An evaluation's first term now has the first load's timeout of 300 s, so a hung evaluation keeps its minimum for that long. A longer round still needs a retry.
+
+**Results.** All five scripts pass, in one run each. The reloading job's longest commit gap is 75 to 79 s, and the healthy job's 3 s. The priority 10 job keeps 12 updates a round, and the evaluation ends after 102 s.
+The properties of `test_allocation_progress.py` held for 300 seeds. No format or protocol changed.
