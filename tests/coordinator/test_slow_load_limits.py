@@ -4,6 +4,9 @@ import random
 
 import pytest
 
+from fedlap.coordinator.lease import JobActivity, Lease
+from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.protocol.device_messages import CheckIn
 from tests.coordinator.allocation_model import ModelClient, ModelFleet, run_three_slow_jobs
 
 
@@ -66,3 +69,15 @@ def test_a_slow_evaluation_ends_in_its_first_term(step_seconds):
     fields = {"is_evaluation": True, "round_count": 1, "step_seconds": step_seconds}
     evaluation = fleet.add_job(min_count=4, cohort_size=8, priority=5, **fields)
     assert fleet.run_until(lambda: evaluation.commit_times, step_seconds + 50)
+
+
+@pytest.mark.xfail(strict=True, reason="the first load's timeout starts at the invitation")
+@pytest.mark.parametrize("download_seconds", [280, 5000])
+def test_the_first_load_has_its_whole_timeout_after_a_moving_download(download_seconds):
+    client = InvitedClient("client", CheckIn("job"), 0.0, 5.0, 0.0, 0.0)
+    activity = JobActivity(timeout_seconds=30, latest_version=0, lagging_clients=[client])
+    (lease := Lease(activity, 0.0)).start_term(0.0)
+    for now in range(download_seconds + 400):
+        client.record_report(CheckIn("job", loading_bytes=max(download_seconds - now, 0)), now, 5.0)
+        lease.record_activity(activity, [client], now)
+    assert lease.blocked_at == download_seconds + 300
