@@ -104,3 +104,6 @@ An evaluation's first term now has the first load's timeout of 300 s, so a hung 
 
 **Results.** All five scripts pass, in one run each. The reloading job's longest commit gap is 75 to 79 s, and the healthy job's 3 s. The priority 10 job keeps 12 updates a round, and the evaluation ends after 102 s.
 The properties of `test_allocation_progress.py` held for 300 seeds. No format or protocol changed.
+
+**A download** (`slow_download_uses_up_first_load_timeout`, also a regression). The first load's 300 s ran from the invitation, so a load after a long download had only 60 s.
+They now run from the client's last downloaded bytes, so a load that hangs after a download keeps its job's minimum for 300 s too. `test_the_first_load_has_its_whole_timeout_after_a_moving_download` shows it.

@@ -71,7 +71,6 @@ def test_a_slow_evaluation_ends_in_its_first_term(step_seconds):
     assert fleet.run_until(lambda: evaluation.commit_times, step_seconds + 50)
 
 
-@pytest.mark.xfail(strict=True, reason="the first load's timeout starts at the invitation")
 @pytest.mark.parametrize("download_seconds", [280, 5000])
 def test_the_first_load_has_its_whole_timeout_after_a_moving_download(download_seconds):
     client = InvitedClient("client", CheckIn("job"), 0.0, 5.0, 0.0, 0.0)

@@ -68,7 +68,7 @@ class Lease:
         self.finished_at = -math.inf
         """The time of the latest commit or `has_finished_client`."""
         self.is_in_first_load = False
-        """No term has expired, and all clients have been loading for under _FIRST_LOAD_TIMEOUT_SECONDS."""
+        """No term has expired, and every client is loading and within _FIRST_LOAD_TIMEOUT_SECONDS."""
         self.has_moved_clients = False
         """In the current term."""
         self.transferred_ids: set[str] = set()
@@ -130,7 +130,8 @@ class Lease:
         if has_committed or activity.has_finished_client:
             self.finished_at = now
         self.is_in_first_load = self.failure_count == 0 and all(
-            is_loading(client) and now < client.load_started_at + _FIRST_LOAD_TIMEOUT_SECONDS
+            is_loading(client)
+            and now < max(client.load_started_at, client.worked_at) + _FIRST_LOAD_TIMEOUT_SECONDS
             for client in clients
             if now <= client.present_until or not is_loading(client)
         )
