@@ -106,4 +106,17 @@ An evaluation's first term now has the first load's timeout of 300 s, so a hung 
 The properties of `test_allocation_progress.py` held for 300 seeds. No format or protocol changed.
 
 **A download** (`slow_download_uses_up_first_load_timeout`, also a regression). The first load's 300 s ran from the invitation, so a load after a long download had only 60 s.
-They now run from the client's last downloaded bytes, so a load that hangs after a download keeps its job's minimum for 300 s too. `test_the_first_load_has_its_whole_timeout_after_a_moving_download` shows it.
+They now run from the client's last downloaded bytes, so a load that hangs after a download keeps its job's minimum for 300 s too. `test_the_first_load_has_its_whole_timeout_after_a_moving_download` shows it, and the script passes, in one run.
+
+## Open: hung first loads and evaluations
+
+**Found by** a model tester of those fixes, who did not compare with 0.5.0. Each has an expected failure in `test_slow_load_limits.py`. No fix has been tried.
+
+| Script | What happens | Cause |
+|---|---|---|
+| `hung_first_loads_get_no_replacements`, `hung_reloads_get_no_replacements` | A priority 10 job whose loads all hang took none of a priority 1 job's surplus in 150 s. Before bbd3c01f it committed after 44 s | Silent first loads count towards its share. Limiting that claim's class to `_COHORT` may suffice |
+| `hung_evaluation_holds_finished_clients` | With one hung client, an evaluation kept its three finished ones for the 200 s observed. Before 656b78a1 training paused for 86 s | Its first term lasts 300 s |
+| `slow_evaluation_drains_higher_priority_job` | A priority 0.1 evaluation reduced a priority 10 job from 11 updates a round to 3 | An evaluating client is silent after 30 s, and is replaced |
+| `mixed_evaluation_takes_healthy_minimum` | An evaluation with uneven clients stalled a healthy job for 107 s | The same |
+
+bbd3c01f and 656b78a1 are kept, because the bugs that they fixed needed no fault. Each change of a timeout here has traded the slow case against the hung one: the leader cannot tell them apart, because a load and an evaluation report no progress.

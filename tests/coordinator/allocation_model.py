@@ -63,6 +63,8 @@ class ModelJob:
     client_load_seconds: dict = field(default_factory=dict)
     """By client id, instead of load_seconds."""
     step_seconds: float = TICK_SECONDS
+    client_step_seconds: dict = field(default_factory=dict)
+    """By client id, instead of step_seconds."""
     is_evaluation: bool = False
     has_blocking_load: bool = False
     absence_seconds: float = ABSENCE_SECONDS
@@ -227,7 +229,8 @@ class ModelFleet:
                 None,
             )
         elif job.is_round_open and client.trained_round != (job.job_id, len(job.commit_times)):
-            seconds = math.inf if fault in ("hung_step", "deadlocked_step") else job.step_seconds
+            step_seconds = job.client_step_seconds.get(key, job.step_seconds)
+            seconds = math.inf if fault in ("hung_step", "deadlocked_step") else step_seconds
             client.call = job, len(job.commit_times), self.now + seconds
 
 

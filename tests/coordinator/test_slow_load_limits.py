@@ -80,3 +80,47 @@ def test_the_first_load_has_its_whole_timeout_after_a_moving_download(download_s
         client.record_report(CheckIn("job", loading_bytes=max(download_seconds - now, 0)), now, 5.0)
         lease.record_activity(activity, [client], now)
     assert lease.blocked_at == download_seconds + 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silent first loads fill the job's share")
+def test_an_urgent_job_whose_first_loads_hang_takes_another_job_s_surplus():
+    fleet = ModelFleet(8, random.Random(0))
+    background = fleet.add_job(min_count=2, cohort_size=8)
+    fleet.run_for(30)
+    fleet.clients |= {f"client-{index}": ModelClient(index) for index in range(8, 13)}
+    faults = dict.fromkeys(fleet.clients.keys() - background.clients.keys(), "hung_load")
+    urgent = fleet.add_job(min_count=4, cohort_size=4, priority=10, faults=faults)
+    assert fleet.run_until(lambda: urgent.commit_times, 150)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluation's first term lasts 300 s")
+def test_an_evaluation_with_a_hung_client_releases_its_finished_ones():
+    fleet = ModelFleet(4, random.Random(0))
+    training = fleet.add_job(min_count=3, cohort_size=4)
+    fleet.run_for(30)
+    fields = {"is_evaluation": True, "round_count": 1, "faults": {"client-0": "hung_step"}}
+    fleet.add_job(min_count=4, cohort_size=4, priority=5, **fields)
+    assert fleet.run_until(lambda: not training.clients, 60)
+    commit_count = len(training.commit_times)
+    assert fleet.run_until(lambda: len(training.commit_times) > commit_count, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluating client is silent after 30 s")
+def test_a_slow_evaluation_leaves_a_job_of_higher_priority_its_cohort():
+    fleet = ModelFleet(16, random.Random(0))
+    urgent = fleet.add_job(min_count=3, cohort_size=12, priority=10)
+    fleet.run_for(30)
+    fields = {"is_evaluation": True, "round_count": 1, "step_seconds": 130}
+    fleet.add_job(min_count=3, cohort_size=12, priority=0.1, **fields)
+    assert not fleet.run_until(lambda: len(urgent.clients) < urgent.cohort_size, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluating client is silent after 30 s")
+def test_an_evaluation_with_mixed_speeds_leaves_a_healthy_job_its_minimum():
+    fleet = ModelFleet(8, random.Random(0))
+    training = fleet.add_job(min_count=4, cohort_size=4)
+    fleet.run_for(30)
+    fast_id = min(fleet.clients.keys() - training.clients.keys())
+    fields = {"is_evaluation": True, "round_count": 1, "client_step_seconds": {fast_id: 5}}
+    fleet.add_job(min_count=4, cohort_size=4, priority=2, step_seconds=100, **fields)
+    assert not fleet.run_until(lambda: len(training.clients) < training.min_count, 150)
