@@ -5,6 +5,8 @@ import shutil
 import subprocess
 import sys
 
+import pytest
+
 from fedlap.codec import precompiled
 from tests.support.small_client import build_bundles, create_small_client_command
 
@@ -19,6 +21,7 @@ sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", "tests/codec/test_vectors.
 """
 
 
+@pytest.mark.timeout(900)
 def test_each_bundle_gives_the_golden_vectors_without_a_compilation(tmp_path, tmp_path_factory, pytestconfig):
     shutil.copytree(build_bundles(tmp_path_factory), tmp_path, dirs_exist_ok=True)
     paths = list(tmp_path.glob("*.zip"))
