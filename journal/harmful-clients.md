@@ -51,7 +51,7 @@ The honest runs above show no cost. It is post-processing, so epsilon is the sam
 | Zero a sum beyond four deviations | An attacker stays at three, so it bounds the same, and loses more noise |
 | Clamp a weight's total movement | It would stop an attacker who repeats the same words in every pass. But the honest limit also grows with the passes, and is then most of the bound |
 | The key holders clamp before they add noise | The bound would be the honest limit, near one deviation. They would then receive the masked sum and see every exact sum, and a dishonest operator could shift it to where the ring wraps |
-| Sum every word instead of a sample | [It shipped later](bugs/r6-D6-unsampled-values.md), and ends the sparse attack. The key holders then generate each mask twice. The sparse 0.1% above has the L2 norm of a dense 0.5%, so the tolerated share would rise only about fivefold |
+| Sum every word instead of a sample | [It shipped later](bugs/r6-D6-unsampled-values.md), and limits the sparse attack to a few values per client. The key holders then generate each mask twice. The sparse 0.1% above has the L2 norm of a dense 0.5%, so the tolerated share would rise only about fivefold |
 
 ## Why no blinded check meets the goal
 

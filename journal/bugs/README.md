@@ -341,7 +341,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [D5: a lost aggregator kept its updates, and could compute another](r6-D5-lost-aggregator.md)
 - [D5: a merge kept the key of a job without noise that the other history had run further](r6-D5-merge-keeps-key.md)
 - [D5: mask seeds stayed on a key holder's disk after an upgrade](r6-D5-stray-mask-seeds.md)
-- [D6: a few huge values passed the range check of a private job (K13)](r6-D6-unsampled-values.md)
+- [D6: a few huge values passed the range check of a private job (K13, partly open)](r6-D6-unsampled-values.md)
 - [E1: two jobs were admitted on one budget](r6-E1-one-budget-for-two-jobs.md)
 - [E2: `budget show` was wrong, and affordable jobs were refused](r6-E2-budget-show.md)
 - [E3: a plan took missing data for none](r6-E3-missing-data-in-plans.md)
