@@ -2,7 +2,9 @@
 
 import itertools
 import math
+import re
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -110,6 +112,27 @@ def test_a_job_of_few_local_steps_pauses_in_its_first_half(epsilon):
     job = MaskedJob(rounds=40, clients_per_round=300, local_steps=2, privacy_epsilon=epsilon).descriptor
     history = create_history(job, lambda number: [create_member(2, slope=0.015)] * 300)
     assert find_pause_round(job, history) <= 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the threshold assumes the last client count")
+@pytest.mark.parametrize("client_count", [6, 10])
+def test_a_rise_of_the_stated_threshold_is_detected_with_random_dropouts(client_count):
+    job = MaskedJob(rounds=40, clients_per_round=client_count, local_steps=2).descriptor
+    healthy_version, trial_count, miss_count = 25, 100, 0
+    for seed in range(trial_count):
+        update_counts = np.random.default_rng(seed).binomial(client_count, 0.85, job.spec.rounds)
+        update_counts = update_counts.clip(min=client_count // 2)
+
+        def create_rise_history(rise, update_counts=update_counts):
+            member = create_member(2, rise=rise, rise_version=healthy_version + 1)
+            return create_history(job, lambda number: [member] * update_counts[number - 1])
+
+        history = create_rise_history(0.0)
+        assert find_pause_round(job, history) is None
+        limitation = assess_quality(job, history[:healthy_version]).limitation
+        threshold = float(re.search(r"about ([\d.]+) nats", limitation)[1])
+        miss_count += find_pause_round(job, create_rise_history(threshold)) is None
+    assert miss_count <= 0.03 * trial_count
 
 
 def test_a_difference_that_clients_repeat_is_not_stated_as_the_gain_of_a_later_version():
