@@ -114,7 +114,6 @@ def test_a_job_of_few_local_steps_pauses_in_its_first_half(epsilon):
     assert find_pause_round(job, history) <= 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the threshold assumes the last client count")
 @pytest.mark.parametrize("client_count", [6, 10])
 def test_a_rise_of_the_stated_threshold_is_detected_with_random_dropouts(client_count):
     job = MaskedJob(rounds=40, clients_per_round=client_count, local_steps=2).descriptor

@@ -200,20 +200,23 @@ class PooledStatistics:
         clip: float,
         report_count: int,
         deviation: float,
+        reporting_share: float,
         affected_share: float = 1.0,
     ) -> float:
         """Return the mean difference at which compute_rise_score exceeds PAUSE_ERRORS, or infinity.
 
-        That is for `report_count` later rounds with `clip`, as many clients as these rounds have, and a
+        That is for `report_count` later rounds with `clip`, `reporting_share` of these rounds' clients, and a
         standard deviation of `deviation` nats. Only `affected_share` of the clients measure the difference.
         """
         if (evaluators := self.count_evaluators()) is None:
             return math.inf
-        count = evaluators.value - evaluators.error
+        count = reporting_share * (evaluators.value - evaluators.error)
         if self._has_noise:
             noise = clip * self._noise.difference / math.sqrt(len(self.rounds) * report_count) / count
             error = math.hypot(noise, _get_assumed_deviation(clip) / math.sqrt(count))
             score_error = error
+        elif round(count) < MIN_CLIENT_COUNT:
+            return math.inf
         else:
             error = min(deviation, clip) / math.sqrt(count)
             score_error = math.hypot(error, _PRIOR_DEVIATION_NATS / math.sqrt(count * max(count - 1, 1)))

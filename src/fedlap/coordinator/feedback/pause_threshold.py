@@ -32,6 +32,8 @@ from fedlap.protocol.statistics import Gain, RoundStatistics
 _TARGET_COUNT_ERROR = 0.05
 # The clients' spread is the largest of this many evaluations.
 _SPREAD_EVALUATION_COUNT = 4
+# With random dropouts, a round has fewer updates than each of this many earlier ones in at most 3% of cases.
+_DROPOUT_ROUND_COUNT = 32
 
 
 def describe_pause_threshold(
@@ -88,13 +90,13 @@ def _compute_threshold(
             return 0.0
         return compute_unclipped_mean(max(gain.value + gain.sample_error / 2, 0), gain.clip, deviation)
 
-    thresholds = [(math.inf, 0)]
+    thresholds, reporting_share = [(math.inf, 0)], _estimate_reporting_share(job, history)
     if not accepted_version:
         evaluation_count = min(remaining_count, MAX_POOLED_ROUNDS) // (2 * interval) + 1
         window_size = 2 ** (evaluation_count.bit_length() - 1)
         report_count = (window_size - 1) * interval + min(interval, FINAL_REPORT_COUNT)
         difference = pool.compute_detectable_difference(
-            margin, compute_difference_clip(job, last), report_count, deviation
+            margin, compute_difference_clip(job, last), report_count, deviation, reporting_share
         )
         gain_nats = max(compute_gain_bound(total_gain), recent_gain.value if recent_gain else 0.0)
         thresholds.append((difference + gain_nats, total_gain.first_version if total_gain else 0))
@@ -103,10 +105,24 @@ def _compute_threshold(
         clip = compute_difference_clip(job, last._replace(kind="recent"))
         retained_share = _estimate_retained_share(job, history, 2 * interval)
         if retained_share:
-            difference = pool.compute_detectable_difference(margin, clip, interval, deviation, retained_share)
+            difference = pool.compute_detectable_difference(
+                margin, clip, interval, deviation, reporting_share, retained_share
+            )
             version = recent_gain.first_version if recent_gain else 0
             thresholds.append((difference + compute_gain_bound(recent_gain), version))
     return min(thresholds)
+
+
+def _estimate_reporting_share(job: JobDescriptor, history: Sequence[RoundSummary]) -> float:
+    """Return a low estimate of a later evaluation's update count, as a share of the latest one's.
+
+    Without a guarantee only one round reports an evaluation, and it can be as small as any recent round.
+    """
+    if job.guarantee:
+        return 1.0
+    latest = next(item for item in reversed(history) if item.statistics and item.statistics.evaluation)
+    min_update_count = min(item.counted_count for item in history[-_DROPOUT_ROUND_COUNT:])
+    return min(min_update_count / latest.counted_count, 1)
 
 
 def _estimate_retained_share(job: JobDescriptor, history: Sequence[RoundSummary], round_count: int) -> float:
