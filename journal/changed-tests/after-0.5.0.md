@@ -115,3 +115,27 @@ Another model that wrote none of them read b9194419, fb30e035, 8a130376, 5126de0
 | No member recovers from one disk | As strict. 8a130376 restores the text that 34ef709e deleted |
 | `FleetRun.wait_for_install` | **Weaker in duration only, and accepted.** The final condition is the same, and a stall still fails after 120 s. A slow job now has pytest's 300 s instead of 120 s. No caller expects the timeout |
 | `check_resyncs` | **Weaker, and accepted.** A full download of the block between the update's creation and a `stale` answer counts as its resync, even without a restart. [The former rule reported a correct client](../bugs/r6-new-audit-required-a-second-resync.md). Five other downloads must still be violations, and the check of each round's base model is unchanged |
+
+## The restorations, and three later commits
+
+A model that wrote none of them read the restorations in 1b94fb63 and cff6770c, and 769cf773, cb4d80f7 and ce8eaf19. It ran the named tests once, except those of K45, the forger and the bundles. It did not repeat the planted bugs above.
+
+| Check | Verdict |
+|---|---|
+| The audit log's lines after a restore | As strict as 0.5.0, except for the accepted repetition, and it now compares the indexes. It reads from the stored record whether a line must repeat, so it cannot show that the record's count is right |
+| A single key holder's replacement | **Not equal to the former test.** The expected failure runs no coordinator, which is harder, and accepts any status but 200 instead of only 401. No passing test requires a refusal from the first answer |
+| Unseen updates of clients of 0.5.0 | As strict: the former remainder, jobs and assertion |
+| A key holder whose blobs are all damaged | As strict after the ledger's return. The test of 0.5.0 reached the pause without that step |
+| A backup without `record.json` | As strict. With the spare record, the first history must be restored by its digest |
+| `test_slow_replica_recovers` | Stricter: the former schedule and 300 s, and the blobs must be intact |
+| `test_no_reply_is_both_trained_and_held_out` | The disjointness is as strict, with more files. 0.5.0 required every chat to be used, and the exceptions are now exact lists |
+| A new leader and a lost aggregator's holding | Stricter than the fixed 0.1 s. Its first version killed the leader at once, which the expected failure now covers |
+| The undelivered update with deadlines, and the round-trip times | New tests with exact assertions, which cover what the two fixtures hide |
+| The refused clients of `test_allocator.py` | As strict: the same assertions for both values of `pace` |
+| K44: the coarse rounding | Stricter: the limit is unchanged, and the test requires that the short round happened |
+| K45: the final version | Stricter without a schedule, and unchanged with one |
+| K47: a return to an ended job | Stricter: the former rule remains, and two further returns are violations |
+| K48: the forger's expected failures | A new test, with a passing control at 400 |
+| 769cf773 | Stricter: it only removes an `xfail` mark. Both cases fail with the fix reverted |
+| cb4d80f7 | As strict. `client_step_seconds` is empty in every earlier test. Each of the four expected failures fails at its last assertion, and not at a precondition |
+| ce8eaf19 | **Weaker in duration only, and accepted.** The watchdog rose from 300 to 900 s. The vectors and the ban on a compilation are unchanged |

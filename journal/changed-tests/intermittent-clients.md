@@ -22,4 +22,4 @@ None of these failed, with pauses of up to 2 s.
 - `training/test_job_commands.py::test_the_custom_trainer_example_trains_in_a_private_job_without_measure_steps` needs each of eight results within its schedule of several seconds.
 
 `test_each_bundle_gives_the_golden_vectors_without_a_compilation` builds or awaits the bundles of kernels. It once exceeded the default watchdog of 300 s while the host took a quarter of the processor time,
-just as its inner tests had passed. It now has 900 s, and asserts no duration. The delay was not diagnosed, and nobody else has checked this change.
+just as its inner tests had passed. It now has 900 s, and asserts no duration. The delay was not diagnosed. Another model [checked the change](after-0.5.0.md#the-restorations-and-three-later-commits).
