@@ -3,8 +3,11 @@
 import asyncio
 import shutil
 
+import pytest
+
 from fedlap.operations import open_operator_client
 from fedlap.operations.backups.backup import create_backup, restore_backup
+from fedlap.operations.cluster.changes import rotate_key
 from fedlap.operations.cluster.provisioning import get_node_directory
 from tests.revocations.test_list import has_stored_entry, request_status, run_nodes
 from tests.support.cluster import provision_cluster, wait_until
@@ -42,3 +45,23 @@ async def test_only_chunks_of_the_backup_s_cluster_return(tmp_path):
 
             await wait_until(is_serving)
             assert await request_status(directory, node_id, "former") == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup does not name the later authority")
+@pytest.mark.parametrize("steps", [("add", "activate"), ("add", "activate", "retire") * 2])
+async def test_chunks_of_an_authority_that_was_added_after_the_backup_return(tmp_path, steps):
+    former, directory = tmp_path / "former", tmp_path / "new"
+    chunk_directory = await revoke_after_backup(former, "subject:earlier")
+    for step in steps:
+        rotate_key(former, "certificate", step)
+    async with run_nodes(former, *NODE_IDS), open_operator_client(former / "operator.toml") as operator:
+        await operator.add_revocation("subject:later")
+        await wait_until(lambda: has_stored_entry(chunk_directory, "subject:later"))
+
+    provision_cluster(directory, key_holder_count=0)
+    shutil.copytree(chunk_directory, get_node_directory(directory, "aggregator-1") / "data/revocations")
+    restore_backup(former / "backup", get_node_directory(directory, "coordinator-1"))
+    async with run_nodes(directory, *NODE_IDS), open_operator_client(directory / "operator.toml") as operator:
+        await operator.list_jobs()
+        for subject in ("earlier", "later"):
+            assert await request_status(directory, "coordinator-1", subject) == 401
