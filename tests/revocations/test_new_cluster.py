@@ -47,7 +47,6 @@ async def test_only_chunks_of_the_backup_s_cluster_return(tmp_path):
             assert await request_status(directory, node_id, "former") == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup does not name the later authority")
 @pytest.mark.parametrize("steps", [("add", "activate"), ("add", "activate", "retire") * 2])
 async def test_chunks_of_an_authority_that_was_added_after_the_backup_return(tmp_path, steps):
     former, directory = tmp_path / "former", tmp_path / "new"

@@ -8,8 +8,8 @@ from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.revocation_messages import Chunk
 from fedlap.security import certificates
 from fedlap.security.authority import create_authority
-from fedlap.security.manifest_signatures import sign_manifest, verify_manifest_signature
-from fedlap.security.signed_revocations import sign_chunk, verify_chunk
+from fedlap.security.manifest_signatures import get_fingerprint, sign_manifest, verify_manifest_signature
+from fedlap.security.signed_revocations import endorse_authority, sign_chunk, verify_chunk
 from fedlap.security.signing_keys import KeyPair
 
 DIGEST = "a" * 64
@@ -61,6 +61,23 @@ def test_revocation_list_is_valid_whatever_its_signer_s_clock(monkeypatch, offse
     assert not chunk.is_signed_by(create_authority().ca_certificate)
     with pytest.raises(IntegrityError):
         verify_chunk(Chunk((*entries, "subject:other"), chunk.content.signature))
+
+
+def test_only_the_previous_authority_can_endorse_a_chunk_s_authority():
+    def rotate_certificate(authority):
+        return authority.rotate_key("certificate", "add").rotate_key("certificate", "activate")
+
+    def is_endorsed(authority, endorsements):
+        return sign_chunk(create_key(authority), ("subject:a",), endorsements).is_endorsed_by([fingerprint])
+
+    fingerprint = get_fingerprint(certificates.load_certificates(AUTHORITY.ca_certificate)[0])
+    rotated, unrelated = rotate_certificate(AUTHORITY), rotate_certificate(create_authority())
+    [signature], [unrelated_fingerprint] = rotated.endorsements.values(), unrelated.endorsements
+    assert is_endorsed(rotated, rotated.endorsements)
+    assert not is_endorsed(rotated, {})
+    assert not is_endorsed(unrelated, rotated.endorsements | unrelated.endorsements)
+    assert not is_endorsed(unrelated, {unrelated_fingerprint: signature})
+    assert not is_endorsed(unrelated, endorse_authority(*[unrelated.rings["certificate"].active_key] * 2))
 
 
 @given(st.data())

@@ -94,7 +94,7 @@ class ClusterRevocations(RevocationOwner):
 
     def _may_return_chunk(self, chunk: VerifiedChunk, node_id: str) -> bool:
         fingerprints = {*self._store.state.authority_fingerprints, *self._list_fingerprints()}
-        is_collected = self._is_collecting_from(node_id) and chunk.authority_fingerprint in fingerprints
+        is_collected = self._is_collecting_from(node_id) and chunk.is_endorsed_by(fingerprints)
         return is_collected or super()._may_return_chunk(chunk, node_id)
 
     def _list_fingerprints(self) -> list[str]:

@@ -40,6 +40,8 @@ class Chunk(Message, frozen=True):
 
     entries: tuple[str, ...]
     signature: str
+    endorsements: dict[str, str] = msgspec.field(default_factory=dict)
+    """Those of the signer's credentials, for a leader whose record predates the signer's authority."""
 
 
 class Lease(Message, frozen=True):

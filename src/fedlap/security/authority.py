@@ -17,6 +17,7 @@ from fedlap.security.certificates import (
 )
 from fedlap.security.machines import GRANT_NAME, ISSUER_NAME, REPLACEMENT_PREFIX, MachineId, create_serial
 from fedlap.security.roles import ROLES, NodeRole
+from fedlap.security.signed_revocations import endorse_authority
 from fedlap.security.signing_keys import (
     KeyPair,
     create_signing_key,
@@ -53,6 +54,8 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     """The cluster's current authorities, which an operator's own ca.pem may lack."""
     retired_certificates: str = ""
     """The former authorities. They verify only the revocations that nodes have stored."""
+    endorsements: dict[str, str] = msgspec.field(default_factory=dict)
+    """See Authority."""
 
     @property
     def machine_key(self) -> KeyPair:
@@ -88,6 +91,8 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     """Of the current machine of each node, and of the grant. The first one has 0."""
     retired_certificates: str = ""
     """Identifies the cluster's former authorities, in node directories and in the signatures of exports."""
+    endorsements: dict[str, str] = msgspec.field(default_factory=dict)
+    """By the fingerprint of each authority that a rotation added, a signature under the previous one."""
     sample_key: Key
     """A cluster's secret for the range check: a second query about an update under another reveals its sums.
 
@@ -146,6 +151,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             revocations=(*self.list_replacement_entries(), *revocations),
             authority_certificates=self.ca_certificate,
             retired_certificates=self.retired_certificates,
+            endorsements=self.endorsements,
         )
 
     def rotate_key(self, kind: KeyKind, step: RotationStep) -> Self:
@@ -161,8 +167,12 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         else:
             ring = KeyRing((ring.active_key,))
         retired = self.rings[kind].keys[0].public if (kind, step) == ("certificate", "retire") else ""
+        endorsement = endorse_authority(*ring.keys) if (kind, step) == ("certificate", "add") else {}
         return msgspec.structs.replace(
-            self, rings=self.rings | {kind: ring}, retired_certificates=self.retired_certificates + retired
+            self,
+            rings=self.rings | {kind: ring},
+            retired_certificates=self.retired_certificates + retired,
+            endorsements=self.endorsements | endorsement,
         )
 
 

@@ -1,12 +1,13 @@
 """Chunks of the revocation list that a replica has signed, so that any node can return but not forge them."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 
 from fedlap.protocol.encoding import compute_digest, encode_message
+from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.log import Log
 from fedlap.protocol.revocation_messages import Chunk
-from fedlap.security.certificates import load_certificates
+from fedlap.security.certificates import issue_signing_certificate, load_certificates
 from fedlap.security.manifest_signatures import get_fingerprint, sign_manifest, verify_manifest_signature
 from fedlap.security.signing_keys import KeyPair
 
@@ -14,6 +15,7 @@ MAX_CHUNK_LENGTH = 2**13
 """An event loop applies this many entries in a few milliseconds."""
 # No manifest starts like this, so neither kind of signature is valid as the other.
 _PREFIX = b"fedlap revocations 1\n"
+_ENDORSEMENT_PREFIX = b"fedlap next authority 1\n"
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,25 @@ class VerifiedChunk:
     def is_signed_by(self, authorities_pem: str) -> bool:
         return self.authority_fingerprint in map(get_fingerprint, load_certificates(authorities_pem))
 
+    def is_endorsed_by(self, fingerprints: Container[str]) -> bool:
+        """Return whether the signer's authority is one of `fingerprints`, or replaced one by rotations."""
+        fingerprint, endorsements = self.authority_fingerprint, dict(self.content.endorsements)
+        while fingerprint not in fingerprints:
+            signature, digest = endorsements.pop(fingerprint, ""), _compute_endorsement_digest(fingerprint)
+            try:
+                signer = verify_manifest_signature(signature, digest, verify_date=False)
+            except IntegrityError:
+                return False
+            fingerprint = signer.authority_fingerprint
+        return True
+
+
+def endorse_authority(authority: KeyPair, next_authority: KeyPair) -> dict[str, str]:
+    """Return the fingerprint of `next_authority`, with a signature of it under `authority`."""
+    fingerprint = get_fingerprint(load_certificates(next_authority.public)[0])
+    key = issue_signing_certificate(authority, "rotation")
+    return {fingerprint: sign_manifest(key, _compute_endorsement_digest(fingerprint))}
+
 
 def split_entries(entries: Sequence[str], start: int) -> list[tuple[str, ...]]:
     """Cut `entries[start:]` into full chunks, then powers of two, so that an appended entry changes few."""
@@ -41,10 +62,13 @@ def split_entries(entries: Sequence[str], start: int) -> list[tuple[str, ...]]:
     return parts
 
 
-def sign_chunk(key: KeyPair, entries: tuple[str, ...]) -> VerifiedChunk:
+def sign_chunk(
+    key: KeyPair, entries: tuple[str, ...], endorsements: Mapping[str, str] | None = None
+) -> VerifiedChunk:
     digest = _compute_list_digest(entries)
     fingerprint = get_fingerprint(load_certificates(key.public)[-1])
-    return _identify_chunk(Chunk(entries, sign_manifest(key, digest)), digest, fingerprint)
+    chunk = Chunk(entries, sign_manifest(key, digest), dict(endorsements or {}))
+    return _identify_chunk(chunk, digest, fingerprint)
 
 
 def verify_chunk(chunk: Chunk) -> VerifiedChunk:
@@ -63,3 +87,7 @@ def _identify_chunk(chunk: Chunk, digest: str, fingerprint: str) -> VerifiedChun
 
 def _compute_list_digest(entries: tuple[str, ...]) -> str:
     return compute_digest(_PREFIX + encode_message(Log(entries).reference))
+
+
+def _compute_endorsement_digest(fingerprint: str) -> str:
+    return compute_digest(_ENDORSEMENT_PREFIX + fingerprint.encode())

@@ -195,12 +195,12 @@ class RevocationOwner(abc.ABC):
 
     async def _publish_log(self, log: Log[str], unchanged_count: int) -> None:
         chunks = self._chunks[: unchanged_count // MAX_CHUNK_LENGTH]
-        key = self._node.credentials.manifest_key
+        key, endorsements = self._node.credentials.manifest_key, self._node.credentials.endorsements
         assert key is not None
         for part in (
             await asyncio.to_thread(split_entries, log, len(chunks) * MAX_CHUNK_LENGTH) if log else ()
         ):
-            chunks.append(await asyncio.to_thread(sign_chunk, key, part))
+            chunks.append(await asyncio.to_thread(sign_chunk, key, part, endorsements))
             self._receiver.store.add_chunk(chunks[-1])
         self._obsolete_ids.update(chunk.chunk_id for chunk in self._chunks)
         self._log, self._chunks, self._version = log, chunks, self._version + 1

@@ -1,0 +1,16 @@
+# New: a restore lost the later revocations if `certificate` was rotated after the backup
+
+**Found by** a model tester of the operator's tools, with `restore_after_rotation_loses_revocation`. A revoked operator got 200 after the restore, although an aggregator's disk had the entry. Status showed no problem.
+
+**Cause.** After `activate`, the leader signs every chunk of the list under the new authority. Neither the backup nor the cluster directory that was saved with it knows that one, so the restored leader rejected the chunks.
+
+**Fix.** `rotate certificate add` signs the new authority's fingerprint under the previous authority. Every chunk carries these endorsements, and during a restore's collection the leader follows them back to an authority that it knows.
+The thief of a former authority's key gains nothing, because that collection already accepted its chunks.
+
+**Rejected.** Accepting any chunk during the collection: one aggregator, or the disk of an unrelated cluster, could then revoke every user and node.
+
+**Tests.** `test_chunks_of_an_authority_that_was_added_after_the_backup_return`, after one and two rotations, and `test_only_the_previous_authority_can_endorse_a_chunk_s_authority`. The script passes, also with `--new-cluster`.
+
+**Not covered.** A rotation whose `add` ran under 0.5.0 has no endorsement. The upgrade's second backup names that authority.
+
+**Cost.** An optional field in `authority.toml`, `credentials.toml` and each chunk, with one signature per rotation.
