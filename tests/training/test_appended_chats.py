@@ -38,7 +38,6 @@ def list_rows(chat_file):
     return [(row.tolist(), chat_file.read_line(row)) for row in chat_file.index]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every line is decoded again")
 @pytest.mark.parametrize("is_renamed", [False, True])
 def test_append_decodes_only_the_new_lines(tmp_path, monkeypatch, is_renamed):
     chat_file = ChatFile(path := write_replies(tmp_path / "chats", REPLIES))
@@ -62,7 +61,7 @@ def test_append_decodes_only_the_new_lines(tmp_path, monkeypatch, is_renamed):
 @example(changes=["deleted", RECORD])
 def test_refreshed_index_equals_that_of_a_restart(tmp_path_factory, changes):
     path = tmp_path_factory.mktemp("chats") / "chats"
-    path.write_bytes(content := b"".join(map(encode_record, REPLIES)))
+    path.write_bytes(content := b"".join(map(encode_record, REPLIES[:4])))
     chat_file = ChatFile(path, "a")
 
     for change_number, change in enumerate(changes):
@@ -80,3 +79,21 @@ def test_refreshed_index_equals_that_of_a_restart(tmp_path_factory, changes):
         reference_path.write_bytes(new_content or b"")
         reference.refresh_index()
         assert list_rows(chat_file) == list_rows(reference)
+
+
+def test_indented_record_that_is_appended_during_the_indexing_is_found_next_time(tmp_path, monkeypatch):
+    path = write_replies(tmp_path / "chats", REPLIES)
+
+    def append_after_open(path, prefix):
+        file = lines.open_lines(path, prefix)
+        with path.open("ab") as output_file:
+            output_file.write(encode_record("indented", indent=1))
+        return file
+
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "open_lines", append_after_open)
+        chat_file = ChatFile(path)
+    assert chat_file.count_replied_chats() == len(REPLIES)
+    chat_file.refresh_index()
+
+    assert chat_file.count_replied_chats() == len(REPLIES) + 1

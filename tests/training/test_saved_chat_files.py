@@ -135,10 +135,10 @@ def test_truncation_during_the_indexing_repeats_it(tmp_path, monkeypatch):
     path.write_bytes(content := path.read_bytes() + b"\n")
     poll = complete_save_at_first_poll(monkeypatch, dataset, path, content)
 
-    def open_truncated_file(path):
+    def open_truncated_file(path, prefix):
         if not poll.called:
             truncate_file(path, 5)
-        return open_lines(path)
+        return open_lines(path, prefix)
 
     monkeypatch.setattr(files, "open_lines", open_truncated_file)
 

@@ -7,6 +7,7 @@ import json
 import logging
 import stat
 import time
+import zlib
 from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -22,7 +23,13 @@ from fedlap.protocol.wording import format_count
 from fedlap.training.chats.dates import INVALID_DAY, INVALID_DAY_CAUSE
 from fedlap.training.chats.formats import Chat, parse_chat
 from fedlap.training.chats.held_out import compute_held_out_key, select_held_out_keys
-from fedlap.training.chats.lines import enumerate_lines, is_truncated_record, open_lines, strip_line
+from fedlap.training.chats.lines import (
+    LinePrefix,
+    enumerate_lines,
+    is_truncated_record,
+    open_lines,
+    strip_line,
+)
 from fedlap.training.chats.record_fields import quote_name
 from fedlap.training.chats.save_monitor import SaveMonitor
 
@@ -151,6 +158,8 @@ class ChatFile:
         self._path, self._client_id = path.absolute(), client_id
         self.save_monitor = SaveMonitor(self._path)
         self._converted_content: bytes | None = None
+        self._indexed_prefix: LinePrefix | None = None
+        """The content that `_all_rows` describes, unless an append could change how it is read."""
         self._scanned_offsets: NDArray[np.int64] | None = None
         """The result of _scan_offsets, if the file was rewritten after the last _build_index."""
         self._scan_signature: tuple[int, ...] = _STALE_SIGNATURE
@@ -225,7 +234,7 @@ class ChatFile:
             if self._all_rows.size:
                 logger.warning("the chat file is unreadable, so training stops until it changes: %s", error)
                 self.index = self._all_rows = self.index[:0].copy()
-            self._signature, self._converted_content = _STALE_SIGNATURE, None
+            self._signature, self._converted_content, self._indexed_prefix = _STALE_SIGNATURE, None, None
 
     def refresh_index_after_save(self) -> None:
         """Like refresh_index, but wait for a save in place. Never where the operator sees the duration."""
@@ -289,14 +298,23 @@ class ChatFile:
         return (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
 
     def _build_index(self) -> str | None:
-        """Parse the lines whose content is new. Return why a line was omitted, if one was."""
+        """Parse the lines whose content is new. Return why a line was omitted, if one was.
+
+        After an append, the rows of `_indexed_prefix` are kept, because a private round's time is fixed.
+        """
         order = self._all_rows["key"].argsort()
         known_keys, known_fields = self._all_rows["key"][order], self._all_rows[_CONTENT_FIELDS][order]
-        values, offset, skipped = array("q"), 0, SkippedReplies()
+        values, line, skipped = array("q"), b"\n", SkippedReplies()
         error_count, first_error, problem = 0, None, None
         self.save_monitor.detect_save()  # It records the size.
-        with open_lines(self._path) as file:
-            for line_number, line in enumerate_lines(file):
+        with open_lines(self._path, prefix := self._indexed_prefix) as file:
+            if prefix is None or not file.tell():
+                prefix = LinePrefix(size_bytes=0, line_count=0, crc32=0)
+            else:
+                values.frombytes(self._all_rows.tobytes())
+            offset, line_number, crc32 = prefix.size_bytes, prefix.line_count, prefix.crc32
+            for line_number, line in enumerate_lines(file, prefix.line_count):
+                crc32 = zlib.crc32(line, crc32)
                 key, line_offset, offset = _compute_key(line), offset, offset + len(line)
                 position = known_keys.searchsorted(key)
                 if position < known_keys.size and known_keys[position] == key:
@@ -318,6 +336,8 @@ class ChatFile:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
         self._all_rows, self._scanned_offsets = np.frombuffer(values, _INDEX_DTYPE), None
+        is_appendable = self._converted_content is None and not error_count and line.endswith(b"\n")
+        self._indexed_prefix = LinePrefix(offset, line_number, crc32) if offset and is_appendable else None
         self._failed_scan_count = 0
         self.select_periods(self._periods)
         skipped.log_causes()

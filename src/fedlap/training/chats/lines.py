@@ -5,8 +5,10 @@ import io
 import itertools
 import json
 import re
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,6 +18,7 @@ from fedlap.protocol.errors import InvalidInputError
 from fedlap.training.chats.record_fields import DIALOGUE_NAMES
 
 _PREFIX_BYTES = 4096
+_CHUNK_SIZE_BYTES = 2**18
 # The json module counts the preceding lines for every error, so the cost of errors is quadratic.
 _MAX_SYNTAX_ERRORS = 1000
 _RECORD_SEPARATORS = re.compile(r"(?:[\s,\[\]\ufeff]|\\n|\\r)*")
@@ -30,6 +33,15 @@ class ConvertedLines(io.BytesIO):
 
     line_numbers: Sequence[int] | None = None
     """Where each record starts in the original, if that is no JSON Lines file."""
+
+
+@dataclass(frozen=True)
+class LinePrefix:
+    """The first lines of a UTF-8 JSON Lines file. Each is a record or blank, and ends with a line break."""
+
+    size_bytes: int
+    line_count: int
+    crc32: int
 
 
 def strip_line(line: bytes) -> bytes:
@@ -73,6 +85,17 @@ def _is_json_lines(file: BinaryIO) -> bool:
     return starts_with_object and not any(
         _has_record(list(lines)) for is_valid, lines in groups if not is_valid
     )
+
+
+def _is_appended_to(file: BinaryIO, prefix: LinePrefix) -> bool:
+    """Return whether `file` consists of `prefix` and JSON Lines, if any. No line of `prefix` is decoded."""
+    if (size_bytes := file.seek(0, io.SEEK_END)) < prefix.size_bytes:
+        return False
+    file.seek(0)
+    crc32 = 0
+    for offset in range(0, prefix.size_bytes, _CHUNK_SIZE_BYTES):
+        crc32 = zlib.crc32(file.read(min(prefix.size_bytes - offset, _CHUNK_SIZE_BYTES)), crc32)
+    return crc32 == prefix.crc32 and (size_bytes == prefix.size_bytes or _is_json_lines(file))
 
 
 def _encode_line(text: str) -> bytes:
@@ -185,10 +208,17 @@ def _convert_to_lines(path: Path, content: bytes) -> ConvertedLines:
     return file
 
 
-def open_lines(path: Path) -> BinaryIO:
-    """Open `path` as seekable UTF-8 JSON Lines. A pipe or another format is converted in memory."""
+def open_lines(path: Path, prefix: LinePrefix | None = None) -> BinaryIO:
+    """Open `path` as seekable UTF-8 JSON Lines. A pipe or another format is converted in memory.
+
+    The position is the end of `prefix` if the file still begins with it, and otherwise 0.
+    """
     file = path.open("rb")
     if file.seekable():
+        if prefix is not None and _is_appended_to(file, prefix):
+            file.seek(prefix.size_bytes)
+            return file
+        file.seek(0)
         encoding = _detect_encoding(file.read(_PREFIX_BYTES))
         file.seek(0)
         is_json_lines = encoding.startswith("utf-8") and _is_json_lines(file)
@@ -199,8 +229,8 @@ def open_lines(path: Path) -> BinaryIO:
         return _convert_to_lines(path, file.read())
 
 
-def enumerate_lines(file: BinaryIO) -> Iterator[tuple[int, bytes]]:
+def enumerate_lines(file: BinaryIO, skipped_line_count: int = 0) -> Iterator[tuple[int, bytes]]:
     """Yield each line of a file of open_lines with its number. Records on one line have their position."""
     if isinstance(file, ConvertedLines) and file.line_numbers:
         return zip(file.line_numbers, file, strict=True)
-    return enumerate(file, start=1)
+    return enumerate(file, start=skipped_line_count + 1)
