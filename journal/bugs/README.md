@@ -478,6 +478,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a job of format 6 was planned on the budgets of clients that cannot read it](r6-new-plan-counts-clients-of-another-format.md)
 - [New: a plan ignored the total remainder of 0.5.0 clients](r6-new-plan-ignores-old-remainder.md)
 - [New: a save in place made a private job's client report that it has no examples](r6-new-private-count-shows-save.md)
+- [New: indexing a changed chat file used up a private round](r6-new-private-round-indexes-file.md)
+- [New: a changed file without replies costs a private round](r6-new-private-round-without-replies.md)
 - [new: one slow step changed a private client's schedule](r6-new-probe-shows-overdue-call.md)
 - [New: a background client with PyTorch still aborted its application at the exit](r6-new-pytorch-destructors-abort-exit.md)
 - [New: a queued job did not name the paused job that blocked it](r6-new-queued-job-hides-paused-job.md)
