@@ -96,6 +96,22 @@ def test_declined_job_is_reported_for_an_hour():
     assert get_request(driver.start()).declined_job_ids == ()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hour ends a decline")
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_new_enrolment_ends_a_decline(is_restarted):
+    driver = Driver(create_private_chain(), enrolment=replace(ENROLMENT, max_epsilon=4.0)).start()
+    driver.announce(0)
+    invite_client(driver, create_private_chain("second", privacy_epsilon=2.0))
+    assert get_request(driver.start()).declined_job_ids == ("job",)
+    if is_restarted:
+        driver.options["enrolment"] = ENROLMENT
+        driver.start()
+    else:
+        driver.feed(ops.EnrolmentLoaded(ENROLMENT))
+        invite_client(driver, driver.chain)
+    assert (get_request(driver).job_id, get_request(driver).declined_job_ids) == ("second", ())
+
+
 def test_jobs_that_run_at_once_share_the_total_budget():
     chains = [create_private_chain(job_id) for job_id in ("job", "second")]
     driver = Driver(chains[0], enrolment=replace(ENROLMENT, max_total_epsilon=8.0)).start()
