@@ -96,7 +96,6 @@ def test_declined_job_is_reported_for_an_hour():
     assert get_request(driver.start()).declined_job_ids == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hour ends a decline")
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_a_new_enrolment_ends_a_decline(is_restarted):
     driver = Driver(create_private_chain(), enrolment=replace(ENROLMENT, max_epsilon=4.0)).start()

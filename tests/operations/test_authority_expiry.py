@@ -7,7 +7,6 @@ import pytest
 from fedlap.security import certificates
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no command reads the authority's expiry")
 @pytest.mark.parametrize("lifetime_days", [80, 110])
 def test_renewal_names_each_authority_that_expires_before_its_certificates(
     tmp_path, run_command, monkeypatch, lifetime_days

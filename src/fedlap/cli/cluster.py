@@ -299,7 +299,8 @@ def renew_credentials(cluster: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> Non
     from fedlap.operations.cluster import changes
 
     changes.renew_credentials(cluster)
-    typer.echo(" ".join([REDEPLOY_INSTRUCTION, *changes.list_issuer_steps(cluster)]))
+    steps = [REDEPLOY_INSTRUCTION, *changes.list_issuer_steps(cluster), *changes.list_rotation_steps(cluster)]
+    typer.echo(" ".join(steps))
 
 
 @app.command("backup")

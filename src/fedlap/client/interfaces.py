@@ -161,9 +161,11 @@ class InactiveJob(Message, frozen=True):
     declined_unix_time: float | None = None
     """When the client left, if it refused the job or had no examples for it."""
     unanswered_rounds: frozenset[Count] = frozenset()
+    enrolment_digest: Digest | None = None
+    """Of the client's enrolment when it left. Another one may permit the job."""
 
-    def is_declined(self, unix_time: float) -> bool:
-        declined_at = self.declined_unix_time
+    def is_declined(self, unix_time: float, enrolment_digest: str) -> bool:
+        declined_at = self.declined_unix_time if enrolment_digest == self.enrolment_digest else None
         return declined_at is not None and abs(unix_time - declined_at) < _DECLINE_SECONDS
 
 

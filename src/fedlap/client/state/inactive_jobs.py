@@ -42,10 +42,12 @@ class InactiveJobs:
     def list_blob_digests(self) -> set[str]:
         return {digest for job in self.jobs for digest in (job.descriptor_digest, *job.blob_digests)}
 
-    def complete_check_in(self, check_in: CheckIn, unix_time: float) -> CheckIn:
+    def complete_check_in(self, check_in: CheckIn, unix_time: float, enrolment_digest: str) -> CheckIn:
         jobs = [job for job in self.jobs if job.job_id != check_in.job_id]
         return replace(
             check_in,
-            declined_job_ids=tuple(job.job_id for job in jobs if job.is_declined(unix_time)),
+            declined_job_ids=tuple(
+                job.job_id for job in jobs if job.is_declined(unix_time, enrolment_digest)
+            ),
             other_job_rounds={job.job_id: job.contributed_rounds for job in jobs},
         )

@@ -30,7 +30,7 @@ from fedlap.client.state.reports import (
 )
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import CheckIn, CheckInReply
-from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import Enrolment
@@ -165,6 +165,9 @@ class ClientMachine:
         if self.phase == "participating" and (job.privacy.violation or is_limit_lower):
             # The running round and uploads were admitted by the previous policy.
             self._leave(snapshot, 0.0, should_release=True)
+
+    def _hash_enrolment(self) -> str:
+        return compute_digest(encode_message(self._enrolment))
 
     def _create_account(
         self, chain: ManifestChain, ledger: PrivacyLedger, snapshot: ops.Snapshot
@@ -364,7 +367,7 @@ class ClientMachine:
     def _replace_job(self, descriptor_digest: str, snapshot: ops.Snapshot) -> None:
         if (job := self.job) is not None and self.phase != "opening":
             if self._is_open(job):
-                self._inactive_jobs.add_job(describe_inactive_job(job, snapshot))
+                self._inactive_jobs.add_job(describe_inactive_job(job, snapshot, self._hash_enrolment()))
             elif self._should_stop() and self._is_awaiting_end(job):
                 job_id = job.chain.descriptor.job_id
                 message = f"another job replaced {job_id} before its final version was installed"
@@ -506,7 +509,7 @@ class ClientMachine:
         request = CheckIn(is_invited=self.phase == "opening")
         if self.job is not None and self.phase != "opening":
             request = create_check_in(self.job, self._is_awaiting_end(self.job), snapshot)
-        request = self._inactive_jobs.complete_check_in(request, snapshot.unix_time)
+        request = self._inactive_jobs.complete_check_in(request, snapshot.unix_time, self._hash_enrolment())
         if self._suspension_seconds and request.pending_bytes != 0:
             return replace(request, suspension_seconds=self._suspension_seconds)
         return request

@@ -46,7 +46,7 @@ def create_check_in(job: JobState, is_invited: bool, snapshot: ops.Snapshot) -> 
     )
 
 
-def describe_inactive_job(job: JobState, snapshot: ops.Snapshot) -> InactiveJob:
+def describe_inactive_job(job: JobState, snapshot: ops.Snapshot, enrolment_digest: str) -> InactiveJob:
     is_declined = job.privacy.violation or create_check_in(job, False, snapshot).is_job_declined
     return InactiveJob(
         job.chain.descriptor.job_id,
@@ -56,6 +56,7 @@ def describe_inactive_job(job: JobState, snapshot: ops.Snapshot) -> InactiveJob:
         job.contributed_rounds,
         snapshot.unix_time if is_declined else None,
         job.list_unanswered_rounds(),
+        enrolment_digest,
     )
 
 

@@ -1,5 +1,6 @@
 """Changes to a cluster directory. They reach a node when its directory is copied and it restarts."""
 
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -41,6 +42,7 @@ from fedlap.operations.enrolment.issuer_files import get_certificate_files
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError
 from fedlap.runtime.config import NODE_FILE_NAME, PeerConfig, load_node_config, update_node_settings
 from fedlap.security.authority import Authority, KeyKind, RotationStep
+from fedlap.security.certificates import NODE_LIFETIME, get_expiry_unix_seconds, load_certificates
 from fedlap.security.machines import ISSUER_NAME
 from fedlap.security.pem_files import read_public_key
 from fedlap.security.roles import USER_ROLES
@@ -246,6 +248,21 @@ def renew_credentials(directory: Path) -> None:
     if (directory / KEY_HOLDER_DIRECTORY_NAME).exists():
         renew_credentials(directory / KEY_HOLDER_DIRECTORY_NAME)
     write_cluster(directory, load_topology(directory), load_authority(directory))
+
+
+def list_rotation_steps(directory: Path) -> list[str]:
+    """Return the next step for each authority in `directory` that a new certificate would outlast."""
+    nested_directory, authority = directory / KEY_HOLDER_DIRECTORY_NAME, load_authority(directory)
+    steps = list_rotation_steps(nested_directory) if nested_directory.exists() else []
+    expiry = get_expiry_unix_seconds(load_certificates(authority.ca_certificate))
+    if expiry < time.time() + NODE_LIFETIME.total_seconds():
+        group = "cluster" if load_topology(directory).key_holder_policy is None else "key-holder"
+        steps.append(
+            f"The certificate authority of {directory} is valid only until "
+            f"{time.strftime('%Y-%m-%d', time.gmtime(expiry))}, which no renewal extends: "
+            f"run `fedlap {group} rotate certificate {authority.rings['certificate'].next_step}`."
+        )
+    return steps
 
 
 def _describe_authority_update(topology: Topology) -> str:
