@@ -21,5 +21,20 @@ None of these failed, with pauses of up to 2 s.
 - Tests that assert the kinds of downloads (`client/test_rounds.py`, `test_resync.py`, `test_trained_values.py`, `training/test_gguf_jobs.py`) would count the download of a resync after an unanswered query.
 - `training/test_job_commands.py::test_the_custom_trainer_example_trains_in_a_private_job_without_measure_steps` needs each of eight results within its schedule of several seconds.
 
-`test_each_bundle_gives_the_golden_vectors_without_a_compilation` builds or awaits the bundles of kernels. It once exceeded the default watchdog of 300 s while the host took a quarter of the processor time,
-just as its inner tests had passed. It now has 900 s, and asserts no duration. The delay was not diagnosed. Another model [checked the change](after-0.5.0.md#the-restorations-and-three-later-commits).
+## The inner pytest runs of `codec/test_precompiled.py`
+
+`test_each_bundle_gives_the_golden_vectors_without_a_compilation` once exceeded the watchdog of 300 s on a loaded machine, right after its inner pytest had printed 100%. Its timeout was first raised to 900 s without a diagnosis, which another model [checked](after-0.5.0.md#the-restorations-and-three-later-commits).
+
+**Cause.** Without `--basetemp`, pytest creates a numbered temporary directory, and deletes all unlocked ones but the last three between its last test and its summary.
+The three inner runs therefore deleted the files of up to three earlier test runs, within the outer test's watchdog. That matches the point of the delay, but the original failure's directories no longer exist.
+
+**Change.** Both tests pass a `--basetemp` below their `tmp_path`, and the default watchdog applies again. No assertion changed. No other test starts pytest.
+
+| The first test on two cores, one run each | Its two inner runs | Total |
+|---|---|---|
+| Before, with three earlier directories of 50,000 files each | 27.7 and 21.4 s | 93 s |
+| After, with the same directories | 3.0 and 2.6 s | 51 s |
+| After, with two busy loops on those cores | Not measured | 105 s |
+
+About 37 s of the total is the build of the bundles, which happens once per test run. The other tests that may run or await it, in `training/test_small_client.py` and `test_apply_command.py`, are unchanged.
+With the busy loops, the latter took 91 s including the build.
