@@ -151,6 +151,22 @@ def test_lost_blob_names_the_unreachable_coordinator_that_may_have_it():
     assert lost.fix.startswith("Start or reconnect coordinator-3") and "Replace no disk" in lost.fix
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status both advises and forbids a replacement")
+@pytest.mark.parametrize(
+    "changes", [{"possible_holder_ids": ("coordinator-3",)}, {"has_missing_index": True}]
+)
+def test_status_with_a_lost_blob_advises_a_replacement_only_for_a_lost_machine_or_disk(changes):
+    status = create_status(2, "follower", missing_blob_count=1, lost_blobs=("ab" * 32,))
+    status = replace(status, replica=replace(status.replica, **changes))
+    report = diagnose_statuses(
+        create_status(1, "recovering", awaited=("coordinator-3",)), status, UNREACHABLE
+    )
+    fixes = {problem.code: problem.fix for problem in report.problems}
+    assert fixes["no_majority"] == fixes["recovery_waiting"] == "Start coordinator-3."
+    assert "If its machine or disk is lost, run `fedlap cluster replace" in fixes["coordinator_unreachable"]
+    assert fixes["blob_lost"].endswith("Replace no disk meanwhile, unless it or its machine is lost.")
+
+
 def test_aggregator_problems_are_reported():
     aggregators = [create_health(1, is_live=False), create_health(2, is_draining=True)]
     report = diagnose_statuses(create_status(1, "leader", aggregators))
