@@ -151,7 +151,6 @@ def test_lost_blob_names_the_unreachable_coordinator_that_may_have_it():
     assert lost.fix.startswith("Start or reconnect coordinator-3") and "Replace no disk" in lost.fix
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status both advises and forbids a replacement")
 @pytest.mark.parametrize(
     "changes", [{"possible_holder_ids": ("coordinator-3",)}, {"has_missing_index": True}]
 )
