@@ -142,7 +142,6 @@ def test_slow_link_of_an_aggregator_is_not_reported_as_dropping_large_packets(mo
     assert not [item for item in results if "path MTU" in (item.error or "")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="probes of aggregators are not padded")
 def test_leader_whose_large_packets_reach_no_aggregator_is_replaced():
     async def run_schedule(cluster):
         await cluster.start()
@@ -151,6 +150,19 @@ def test_leader_whose_large_packets_reach_no_aggregator_is_replaced():
             cluster, [cluster.find_leader()], cluster.list_hosts("aggregator")
         ):
             await cluster.wait_for_version(4, 60)
+        await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+def test_leader_stays_if_no_coordinator_s_large_packets_reach_an_aggregator():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        epoch, senders = get_epoch(cluster, "coordinator"), cluster.list_hosts("coordinator")
+        async with faults.drop_large_packets(cluster, senders, cluster.list_hosts("aggregator")):
+            await asyncio.sleep(60)
+            assert get_epoch(cluster, "coordinator") == epoch
         await cluster.finish_job()
 
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations

@@ -30,6 +30,8 @@ class ProbeRequest(Message, frozen=True):
     timeout_seconds: Seconds
     remote_sizes: dict[str, _SampleSize] = msgspec.field(default_factory=dict)
     """In place of `size_bytes`, by target at another site."""
+    is_padded: bool = False
+    """Whether a padded request follows the sample of an aggregator. One always follows a key holder's."""
 
 
 class LinkResult(Message, frozen=True):

@@ -60,9 +60,9 @@ def create_sample_route(executor: Executor | None = None) -> web.RouteDef:
 
 
 async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -> api.LinkResult:
-    """Time the sample. Then check that a link to a key holder carries a full-size packet in both directions.
+    """Time the sample. Then check that the link carries a full-size packet in both directions.
 
-    Key holders download no sample themselves, unlike aggregators, which probe each other.
+    Aggregators probe each other in both directions, so a link to one is checked only with `is_padded`.
     The padded request fails the link only if several small ones overtake it, which slowness does not cause.
     """
     start_time, timeout_seconds = time.monotonic(), request.timeout_seconds
@@ -88,7 +88,7 @@ async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -
             try:
                 await fetch_sample(client, api.SampleRequest(request.size_bytes))
                 sample_seconds = time.monotonic() - start_time
-                if request.aggregator_urls is not None:
+                if request.aggregator_urls is not None and not request.is_padded:
                     return api.LinkResult(sample_seconds)
                 padded_sample = api.SampleRequest(len(api.PADDING), api.PADDING)
                 await run_until_first_exit(fetch_sample(client, padded_sample), send_small_requests(client))

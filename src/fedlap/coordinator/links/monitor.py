@@ -174,7 +174,11 @@ class LinkMonitor:
                     if pool.registry.get_address(registration.address.node_id) is None:
                         pool.registry.register_aggregator(registration)
                 if urls := {item.node_id: item.url for item in pool.registry.list_addresses()}:
-                    await self._run_probe(ProbeRequest(urls, 0, timeout_seconds), {}, {})
+                    request = ProbeRequest(urls, 0, timeout_seconds)
+                    probe = await self._run_probe(request, {}, {})
+                    # Padding costs a round trip, so only a silence despite healthy links gets it.
+                    if probe.healthy_links and time.monotonic() > pool.answered_at + timeout_seconds:
+                        await self._run_probe(replace(request, is_padded=True), {}, {})
 
     async def _watch_replication(self) -> None:
         """While followers copy a commit's blobs, no seal request would reveal a slow link of the leader."""

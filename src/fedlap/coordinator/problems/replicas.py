@@ -36,7 +36,7 @@ _RESIGNATION_FIXES = {
     "disk_failed": f"{_SPACE_FIX} For any other error, check its kernel log.",
     "unreachable_from_followers": "Check that the other replicas can connect to its replication port, "
     "and the path MTU between them.",
-    "no_aggregator_reachable": "Check the routes and firewalls between that node and the aggregators.",
+    "no_aggregator_reachable": "Check the routes, firewalls and path MTU from that node to the aggregators.",
     "no_key_holder_reachable": "Check the routes and firewalls between that node and the key holders.",
     "handover_requested": "Check the links from the coordinators and the aggregators to that node. If its "
     "address has changed, deploy them with a new grant. This entry lasts 5 minutes, also after a repair.",
