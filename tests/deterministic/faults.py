@@ -130,13 +130,13 @@ async def slow_paths(cluster, host, other_hosts):
 
 
 @contextlib.asynccontextmanager
-async def drop_large_packets(cluster, senders, receivers):
+async def drop_large_packets(cluster, senders, receivers, mtu_bytes=PATH_MTU_BYTES):
     """As a failed path MTU discovery does, on the connections of either side."""
     network = cluster.network
-    network.path_mtus = {(sender, receiver): PATH_MTU_BYTES for sender in senders for receiver in receivers}
+    network.path_mtus = {(sender, receiver): mtu_bytes for sender in senders for receiver in receivers}
     yield
     network.path_mtus = {}
-    assert network.oversized_segment_count, f"no segment exceeded {PATH_MTU_BYTES} bytes"
+    assert network.oversized_segment_count, f"no segment exceeded {mtu_bytes} bytes"
 
 
 def slow_to_aggregators(cluster, host):

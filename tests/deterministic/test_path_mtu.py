@@ -1,6 +1,7 @@
 """Links that deliver heartbeats and other small messages, but drop every packet above the path MTU."""
 
 import asyncio
+import dataclasses
 import itertools
 
 import pytest
@@ -166,3 +167,17 @@ def test_leader_stays_if_no_coordinator_s_large_packets_reach_an_aggregator():
         await cluster.finish_job()
 
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the padding fits a path MTU of 4,000 bytes")
+def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        senders = cluster.list_hosts("aggregator") + cluster.list_hosts("coordinator")
+        async with faults.drop_large_packets(cluster, senders, [cluster.find_leader("key-holder")], 4000):
+            await cluster.wait_for_version(4, 60)
+        await cluster.finish_job()
+
+    settings = dataclasses.replace(SETTINGS, client_count=24, clients_per_round=24)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
