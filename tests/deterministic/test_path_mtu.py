@@ -143,7 +143,8 @@ def test_slow_link_of_an_aggregator_is_not_reported_as_dropping_large_packets(mo
     assert not [item for item in results if "path MTU" in (item.error or "")]
 
 
-def test_leader_whose_large_packets_reach_no_aggregator_is_replaced():
+@pytest.mark.parametrize("round_trip_seconds", [0.0, 0.3])
+def test_leader_whose_large_packets_reach_no_aggregator_is_replaced(round_trip_seconds):
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(2)
@@ -153,7 +154,8 @@ def test_leader_whose_large_packets_reach_no_aggregator_is_replaced():
             await cluster.wait_for_version(4, 60)
         await cluster.finish_job()
 
-    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+    settings = dataclasses.replace(SETTINGS, site_round_trip_seconds=round_trip_seconds)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
 def test_leader_stays_if_no_coordinator_s_large_packets_reach_an_aggregator():
@@ -169,8 +171,8 @@ def test_leader_stays_if_no_coordinator_s_large_packets_reach_an_aggregator():
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the padding fits a path MTU of 4,000 bytes")
-def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over():
+@pytest.mark.parametrize("round_trip_seconds", [0.0, 0.15])
+def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over(round_trip_seconds):
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(2)
@@ -179,5 +181,25 @@ def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over():
             await cluster.wait_for_version(4, 60)
         await cluster.finish_job()
 
-    settings = dataclasses.replace(SETTINGS, client_count=24, clients_per_round=24)
+    settings = dataclasses.replace(
+        SETTINGS, client_count=24, clients_per_round=24, site_round_trip_seconds=round_trip_seconds
+    )
     assert not run_simulation(run_schedule, 0, settings).checker.violations
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few small replies fit the stall timeout")
+def test_distant_key_holder_leader_that_receives_no_jumbo_frames_hands_over():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(1)
+        get_site, leader = cluster.network.get_site, cluster.find_leader("key-holder")
+        senders = cluster.list_hosts("coordinator")
+        await cluster.kill_host(
+            next(host for host in senders if get_site(host.name) == get_site(leader.name))
+        )
+        await cluster.wait_for_version(2)
+        async with faults.drop_large_packets(cluster, senders, [leader], 4000):
+            await cluster.wait_for_version(4, 60)
+
+    changes = {"client_count": 24, "clients_per_round": 24, "site_round_trip_seconds": 0.15}
+    assert not run_simulation(run_schedule, 0, dataclasses.replace(SETTINGS, **changes)).checker.violations

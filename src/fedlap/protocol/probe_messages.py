@@ -31,12 +31,12 @@ class ProbeRequest(Message, frozen=True):
     remote_sizes: dict[str, _SampleSize] = msgspec.field(default_factory=dict)
     """In place of `size_bytes`, by target at another site."""
     is_padded: bool = False
-    """Whether a padded request follows the sample of an aggregator. One always follows a key holder's."""
+    """Whether padded requests follow the sample of an aggregator. They always follow a key holder's."""
 
 
 class LinkResult(Message, frozen=True):
     seconds: float
-    """Of the sample, but at least the timeout if the padded request that follows it had no reply."""
+    """Of the sample, but at least the timeout if the first padded request after it had no reply."""
     error: str | None = None
 
 

@@ -19,8 +19,10 @@ from fedlap.transport.server import create_response, read_message
 _SAMPLE_CHUNK_BYTES = 2**18
 # The timeout is counted in ticks, so that a stall of the measuring process does not count against a link.
 _TIMEOUT_TICK_COUNT = 8
-# In each direction, this many small requests carry more bytes than the padded one.
-_MIN_SMALL_REPLY_COUNT = 8
+# The sizes of successive padded requests. The second exceeds a jumbo frame.
+_PADDING_SIZES_BYTES = (len(api.PADDING), 9 * 2**10)
+# In each direction, a small request carries more than this.
+_PADDING_BYTES_PER_SMALL_REPLY = 256
 _SMALL_SAMPLE_BYTES = 512
 
 
@@ -63,11 +65,11 @@ async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -
     """Time the sample. Then check that the link carries a full-size packet in both directions.
 
     Aggregators probe each other in both directions, so a link to one is checked only with `is_padded`.
-    The padded request fails the link only if several small ones overtake it, which slowness does not cause.
+    A padded request fails the link only if several small ones overtake it, which slowness does not cause.
     """
     start_time, timeout_seconds = time.monotonic(), request.timeout_seconds
     sample_seconds: float | None = None
-    small_reply_count = 0
+    padding_bytes, small_reply_count = 0, 0
 
     async def fetch_sample(client: HttpClient, sample: api.SampleRequest) -> None:
         async with client.request("POST", url + api.SAMPLE_PATH, data=encode_message(sample)) as reply:
@@ -77,12 +79,12 @@ async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -
     async def send_small_requests(client: HttpClient) -> None:
         nonlocal small_reply_count
         while True:
-            await asyncio.sleep(timeout_seconds / _MIN_SMALL_REPLY_COUNT / 4)
+            await asyncio.sleep(timeout_seconds * _PADDING_BYTES_PER_SMALL_REPLY / padding_bytes / 4)
             await fetch_sample(client, api.SampleRequest(_SMALL_SAMPLE_BYTES))
             small_reply_count += 1
 
     async def fetch_samples() -> api.LinkResult:
-        nonlocal sample_seconds
+        nonlocal sample_seconds, padding_bytes, small_reply_count
         # A pooled connection would hide that no new one can be opened.
         async with http.clone() as client:
             try:
@@ -90,8 +92,10 @@ async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -
                 sample_seconds = time.monotonic() - start_time
                 if request.aggregator_urls is not None and not request.is_padded:
                     return api.LinkResult(sample_seconds)
-                padded_sample = api.SampleRequest(len(api.PADDING), api.PADDING)
-                await run_until_first_exit(fetch_sample(client, padded_sample), send_small_requests(client))
+                for size_bytes in _PADDING_SIZES_BYTES:
+                    padding_bytes, small_reply_count = size_bytes, 0
+                    sample = api.SampleRequest(size_bytes, "0" * size_bytes)
+                    await run_until_first_exit(fetch_sample(client, sample), send_small_requests(client))
             except FedlapError as error:
                 return api.LinkResult(time.monotonic() - start_time, str(error))
         return api.LinkResult(sample_seconds)
@@ -102,8 +106,10 @@ async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -
         error = None
         if sample_seconds is None:
             error = f"no complete reply within {timeout_seconds:.1f} s"
-        elif small_reply_count >= _MIN_SMALL_REPLY_COUNT:
+        elif small_reply_count * _PADDING_BYTES_PER_SMALL_REPLY >= padding_bytes:
             error = f"only small packets arrived within {timeout_seconds:.1f} s; check the path MTU"
+        elif padding_bytes > _PADDING_SIZES_BYTES[0]:
+            return api.LinkResult(sample_seconds)
         return api.LinkResult(max(time.monotonic() - start_time, timeout_seconds), error)
 
     return await run_until_first_exit(fetch_samples(), wait_for_timeout())

@@ -40,6 +40,8 @@ _UPLOAD_SHARE = 1 / 8
 _CHECK_SAMPLE_BYTES_PER_UPDATE = 512
 _CONNECTION_TIMEOUT_SECONDS = 1.0
 _SILENCE_SHARE = 1 / 3
+# A padded probe fails a link only after about 16 round trips, of up to 0.5 s between sites.
+_PADDED_PROBE_TIMEOUT_SECONDS = 10.0
 # A probe starts if an aggregator has not answered a new leader within this share of the stall timeout.
 _FIRST_ANSWER_SHARE = 1 / 4
 # It includes those that have registered within this many stall timeouts. A slow link delays registrations.
@@ -174,11 +176,11 @@ class LinkMonitor:
                     if pool.registry.get_address(registration.address.node_id) is None:
                         pool.registry.register_aggregator(registration)
                 if urls := {item.node_id: item.url for item in pool.registry.list_addresses()}:
-                    request = ProbeRequest(urls, 0, timeout_seconds)
-                    probe = await self._run_probe(request, {}, {})
+                    probe = await self._run_probe(ProbeRequest(urls, 0, timeout_seconds), {}, {})
                     # Padding costs a round trip, so only a silence despite healthy links gets it.
                     if probe.healthy_links and time.monotonic() > pool.answered_at + timeout_seconds:
-                        await self._run_probe(replace(request, is_padded=True), {}, {})
+                        request = ProbeRequest(urls, 0, _PADDED_PROBE_TIMEOUT_SECONDS, is_padded=True)
+                        await self._run_probe(request, {}, {})
 
     async def _watch_replication(self) -> None:
         """While followers copy a commit's blobs, no seal request would reveal a slow link of the leader."""
