@@ -188,7 +188,7 @@ def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over(round_trip_s
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few small replies fit the stall timeout")
-def test_distant_key_holder_leader_that_receives_no_jumbo_frames_hands_over():
+def test_distant_key_holder_leader_that_receives_no_large_packets_hands_over():
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(1)
@@ -198,8 +198,8 @@ def test_distant_key_holder_leader_that_receives_no_jumbo_frames_hands_over():
             next(host for host in senders if get_site(host.name) == get_site(leader.name))
         )
         await cluster.wait_for_version(2)
-        async with faults.drop_large_packets(cluster, senders, [leader], 4000):
+        async with faults.drop_large_packets(cluster, senders, [leader]):
             await cluster.wait_for_version(4, 60)
 
-    changes = {"client_count": 24, "clients_per_round": 24, "site_round_trip_seconds": 0.15}
-    assert not run_simulation(run_schedule, 0, dataclasses.replace(SETTINGS, **changes)).checker.violations
+    settings = dataclasses.replace(SETTINGS, site_round_trip_seconds=0.15)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
