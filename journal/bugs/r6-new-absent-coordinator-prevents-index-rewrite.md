@@ -13,6 +13,9 @@ The test deletes the files, or flips a bit. After a flip it sends `VerifyBlob`, 
 The remedy starts with the unreachable replicas, from the new field `possible_holder_ids`. Discarding a record still needs a denial from every peer.
 `tests/replication/test_lost_blobs.py` has the case, and that of an isolated replica, which names nothing.
 
+**Status then contradicted itself**: `blob_lost` said to replace no disk, while other entries advised replacing the unreachable replica. All now permit a replacement only for a lost machine or disk, which discards no copy.
+`test_status_with_a_lost_blob_advises_a_replacement_only_for_a_lost_machine_or_disk` in `tests/operations/test_diagnosis.py` shows it.
+
 **Open.** If both coordinators restart before the rewrite, their terms also end without the 2 s delay of a lost index. That delay is not applied to `UnavailableError`, because it would slow the failover from a leader that cannot reach its peers.
 
 **Cost.** A coordinator may encode its indexes in a thread while it downloads the same blob from a peer.

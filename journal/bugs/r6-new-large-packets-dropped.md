@@ -19,7 +19,6 @@ slow link from a blocked one, and only slows the rotation of leaders when all li
 
 **Failed attempt.** At first the probes of aggregators were padded too. On a congested link between sites that delayed an aggregator's first answer to a new leader
 past its eviction, and the round counted 8 of 12 updates (`test_sites.py`). Aggregators download samples from each other, which covers both directions.
-Large packets from the coordinators' leader to an aggregator remain unprobed, so `test_leader_whose_large_packets_reach_no_aggregator_is_replaced` is expected to fail.
 The leader's probe at first shared the heartbeats' pool. At a round trip of 0.5 s a heartbeat then needed a new connection, and the leader was replaced. It now uses the pool of the blob downloads.
 
 **Tests.** `tests/deterministic/test_path_mtu.py`, of which four failed before the fix. The others cover the fault on all links, and slow links.
@@ -28,4 +27,28 @@ The leader's probe at first shared the heartbeats' pool. At a round trip of 0.5 
 links between real replicas, one run per role had three further epochs and then no leader: blocked requests use up the pooled connections, and the heartbeats then fail too.
 
 **Cost.** 2 KiB each way and one more round trip per probed link to a key holder, and the same per follower during a slow commit, followed by a pause of eight times the probe's duration. `Query`, `ReplicaState` and
-`SampleRequest` have new optional fields. A path MTU above about 2,500 bytes, which needs jumbo frames, is not detected.
+`SampleRequest` have new optional fields.
+
+## The leader's links to aggregators, and jumbo frames
+
+The first fix left both out. In each case commits stopped for as long as the fault lasted.
+
+- **Leader to aggregators.** Every exchange timed out, and the probe that this silence starts had no padding. If that probe finds a healthy link and the silence continues, the leader now repeats it with `is_padded`.
+  No other probe of aggregators changed, which avoids the failed attempt above. The silence's own timeout of about 1 s could not judge sites 0.3 s apart, so the padded probe has 10 s.
+- **A path MTU above about 2,500 bytes** passed the 2 KiB. A request with 9 KiB now follows, and fails a link only after 36 small replies. With fewer, the result of the 2 KiB stands, so no slow link loses its verdict.
+  The replicas' probe is unchanged. In simulations with path MTUs of 3,000 to 8,400 bytes, commits continued. In the two logs that were read, the leader resigned because its blobs did not arrive.
+  A record above the path MTU without such a blob would go undetected; no test produced one.
+
+**Tests.** `test_leader_whose_large_packets_reach_no_aggregator_is_replaced`, `test_key_holder_leader_that_receives_no_jumbo_frames_hands_over`, and one in which all coordinators have the fault and the leader stays.
+
+| Script on real processes, one run each | Before | After |
+|---|---|---|
+| `leader_large_packets_reach_no_aggregator` | 1 version in 75 s | 5 in 18 s |
+| `key_holder_leader_without_jumbo_frames`, with a path MTU of 4,000 bytes | 1 version in 75 s | 5 in 11 s |
+
+**Cost.** Another 9 KiB each way and one more round trip per padded link. A slow link's probe can last until its timeout. `ProbeRequest` has a new optional field.
+
+**Open.** A verdict needs a timeout of about 16 round trips, or 50 for jumbo frames, and the probe of the key holders has one stall timeout.
+`test_distant_key_holder_leader_that_receives_no_large_packets_hands_over`, with 0.15 s and rounds of 8 s, is expected to fail.
+An attempt gave that probe at least 10 s. It passed this test and the 20 key holder cases of `test_partial_failures.py` and `test_slowness.py`, but was dropped:
+the same timeout judges slow and silent links, so it would delay those handovers, and pass a link that is too slow for a seal.
