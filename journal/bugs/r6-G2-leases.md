@@ -108,15 +108,42 @@ The properties of `test_allocation_progress.py` held for 300 seeds. No format or
 **A download** (`slow_download_uses_up_first_load_timeout`, also a regression). The first load's 300 s ran from the invitation, so a load after a long download had only 60 s.
 They now run from the client's last downloaded bytes, so a load that hangs after a download keeps its job's minimum for 300 s too. `test_the_first_load_has_its_whole_timeout_after_a_moving_download` shows it, and the script passes, in one run.
 
-## Open: hung first loads and evaluations
+## Hung first loads and slow evaluations
 
-**Found by** a model tester of those fixes, who did not compare with 0.5.0. Each has an expected failure in `test_slow_load_limits.py`. No fix has been tried.
+**Found by** a model tester of those fixes. The first two rows were regressions of bbd3c01f and 656b78a1. The results are single runs on real processes.
 
-| Script | What happens | Cause |
-|---|---|---|
-| `hung_first_loads_get_no_replacements`, `hung_reloads_get_no_replacements` | A priority 10 job whose loads all hang took none of a priority 1 job's surplus in 150 s. Before bbd3c01f it committed after 44 s | Silent first loads count towards its share. Limiting that claim's class to `_COHORT` may suffice |
-| `hung_evaluation_holds_finished_clients` | With one hung client, an evaluation kept its three finished ones for the 200 s observed. Before 656b78a1 training paused for 86 s | Its first term lasts 300 s |
-| `slow_evaluation_drains_higher_priority_job` | A priority 0.1 evaluation reduced a priority 10 job from 11 updates a round to 3 | An evaluating client is silent after 30 s, and is replaced |
-| `mixed_evaluation_takes_healthy_minimum` | An evaluation with uneven clients stalled a healthy job for 107 s | The same |
+| Script | Cause | Before | After |
+|---|---|---|---|
+| `hung_first_loads`, `hung_reloads` | Silent first loads filled a priority 10 job's cohort, so it had no claim on a priority 1 job's surplus | No commit in 178 s | A commit after 54 s and 44 s |
+| `hung_evaluation_holds_finished_clients` | An evaluation kept its finished clients for its whole term | Training paused for the 141 s observed | 35 s |
+| `slow_evaluation_drains_higher_priority_job` | An evaluating client was silent after 30 s, and its replacement beat every cohort claim | A priority 10 job fell to 3 updates a round | It keeps 12 |
+| `mixed_evaluation_takes_healthy_minimum` | A fast client was evidence that the slow ones hung | The healthy job's longest commit gap was 72 s | 2 s |
 
-bbd3c01f and 656b78a1 are kept, because the bugs that they fixed needed no fault. Each change of a timeout here has traded the slow case against the hung one: the leader cannot tell them apart, because a load and an evaluation report no progress.
+**Fix.**
+
+1. In an evaluation's first term, a silent evaluating client is treated like a silent first load. It counts towards its job's share, and is not replaced from another job's minimum.
+2. An evaluation with a silent client releases the clients that have delivered, if another job runs. Its minimum and cohort shrink by their number, and it takes them again only if their updates are lost.
+   In the other job they are a surplus, which replaces a hung client at any priority: `hung_evaluation_gets_replacement` ends after 41 s, with a commit gap of 2 s.
+3. Beyond its cohort, such a job claims one client at a time, ranked by share and priority. In a first load it does so only if the other jobs' surplus covers its minimum.
+
+**Tests.** The tests of `test_slow_load_limits.py` from `test_an_urgent_job_whose_first_loads_hang_takes_another_job_s_surplus` on, the last property of `test_allocation_progress.py`, and `test_an_evaluation_releases_its_finished_clients_once`. All properties held for 300 seeds.
+
+The model compared the allocator with its predecessor and with that of 0.5.0, for a second job beside a healthy one: 200 seeds for each of 54 combinations of phase, slow or hung clients, and priority.
+A slow evaluation of equal or lower priority, with equal speeds, is now within 30 s and one client of 0.5.0 in every seed. The comparison had no third job.
+The healthy job's longest commit gap became over 30 s shorter in 178 runs and longer in 4, against the predecessor.
+
+| Failed attempt | Result |
+|---|---|
+| Rule 3 without its condition on the surplus | With mixed load times, a fast replacement let the job take a healthy minimum in 9 more of 1,000 seeds. With the condition it is 3 |
+| Released clients still counted as usable when silent ones were transferred | In a retry, the evaluation gave away its only unfinished client |
+
+Ranking the claim as `_COHORT` without the silent clients was not tried: every 30 s a slow job would replace its whole minimum again.
+
+**Cost.** No format or protocol changed.
+
+- A slow first load or evaluation with a much higher priority takes one more client of another job's surplus about every 30 s. A load of 100 s took 3 of 8.
+- An evaluation whose clients all hang replaces them one at a time. With an equal or lower priority and no spare client, it waits for its retry, after about 9 minutes. It took about 2 minutes before, and 0.5.0 did not replace them from another job. `test_an_evaluation_whose_clients_all_hang_takes_the_surplus_of_a_job_of_equal_priority` is the expected failure.
+- An evaluation with mixed speeds waits for its slow clients more often, instead of taking fast ones.
+- If an aggregator loses the updates of released clients, they must return to the evaluation. With a restart of the only aggregator, it ended after 458 s instead of 442 s.
+
+Each change of a timeout here has traded the slow case against the hung one: the leader cannot tell them apart, because a load and an evaluation report no progress.

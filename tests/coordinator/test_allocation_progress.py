@@ -192,3 +192,18 @@ def test_three_slow_jobs_start_within_two_loads_if_the_clients_suffice_for_all_m
 def test_three_slow_jobs_start_within_three_loads_if_the_clients_suffice_for_all_minima(seed):
     generator = random.Random(seed)
     assert run_three_slow_jobs(generator, generator.uniform(60, 85))
+
+
+def test_evaluations_and_training_jobs_finish_among_failing_clients(seed):
+    generator, jobs = random.Random(seed), []
+    fleet, stable_ids = create_fleet(generator, generator.randint(4, 10), generator.randint(0, 4))
+    for index in range(generator.randint(2, 4)):
+        min_count, fields = generator.randint(1, 4), {"round_count": 20}
+        if index == 1 or generator.random() < 0.5:
+            step_times = {key: generator.choice(LOAD_SECONDS) for key in fleet.clients}
+            fields = {"is_evaluation": True, "round_count": 1, "client_step_seconds": step_times}
+        reliable_ids = generator.sample(stable_ids, min_count)
+        jobs.append(add_random_job(fleet, generator, reliable_ids, min_count, **fields))
+    assert fleet.run_until(
+        lambda: all(len(job.commit_times) == job.round_count for job in jobs), MAX_WAIT_SECONDS
+    )

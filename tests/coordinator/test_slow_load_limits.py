@@ -82,7 +82,6 @@ def test_the_first_load_has_its_whole_timeout_after_a_moving_download(download_s
     assert lease.blocked_at == download_seconds + 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silent first loads fill the job's share")
 def test_an_urgent_job_whose_first_loads_hang_takes_another_job_s_surplus():
     fleet = ModelFleet(8, random.Random(0))
     background = fleet.add_job(min_count=2, cohort_size=8)
@@ -93,7 +92,6 @@ def test_an_urgent_job_whose_first_loads_hang_takes_another_job_s_surplus():
     assert fleet.run_until(lambda: urgent.commit_times, 150)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluation's first term lasts 300 s")
 def test_an_evaluation_with_a_hung_client_releases_its_finished_ones():
     fleet = ModelFleet(4, random.Random(0))
     training = fleet.add_job(min_count=3, cohort_size=4)
@@ -105,7 +103,6 @@ def test_an_evaluation_with_a_hung_client_releases_its_finished_ones():
     assert fleet.run_until(lambda: len(training.commit_times) > commit_count, 200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluating client is silent after 30 s")
 def test_a_slow_evaluation_leaves_a_job_of_higher_priority_its_cohort():
     fleet = ModelFleet(16, random.Random(0))
     urgent = fleet.add_job(min_count=3, cohort_size=12, priority=10)
@@ -115,7 +112,6 @@ def test_a_slow_evaluation_leaves_a_job_of_higher_priority_its_cohort():
     assert not fleet.run_until(lambda: len(urgent.clients) < urgent.cohort_size, 200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluating client is silent after 30 s")
 def test_an_evaluation_with_mixed_speeds_leaves_a_healthy_job_its_minimum():
     fleet = ModelFleet(8, random.Random(0))
     training = fleet.add_job(min_count=4, cohort_size=4)
@@ -124,3 +120,74 @@ def test_an_evaluation_with_mixed_speeds_leaves_a_healthy_job_its_minimum():
     fields = {"is_evaluation": True, "round_count": 1, "client_step_seconds": {fast_id: 5}}
     fleet.add_job(min_count=4, cohort_size=4, priority=2, step_seconds=100, **fields)
     assert not fleet.run_until(lambda: len(training.clients) < training.min_count, 150)
+
+
+@pytest.mark.parametrize("is_evaluation", [False, True])
+def test_a_slow_job_with_a_full_cohort_takes_no_client_from_a_job_of_equal_priority(is_evaluation):
+    fleet = ModelFleet(12, random.Random(0))
+    training = fleet.add_job(min_count=2, cohort_size=12)
+    fleet.run_for(30)
+    fields = {"step_seconds" if is_evaluation else "load_seconds": 200, "is_evaluation": is_evaluation}
+    slow = fleet.add_job(min_count=4, cohort_size=4, round_count=1, **fields)
+    assert not fleet.run_until(lambda: len(training.clients) < 8, 260)
+    assert slow.commit_times
+
+
+def test_silent_first_loads_are_not_replaced_from_a_surplus_below_their_job_s_minimum():
+    """A fast replacement would let the job take the other's minimum."""
+    fleet = ModelFleet(9, random.Random(0))
+    training = fleet.add_job(min_count=5, cohort_size=9)
+    fleet.run_for(30)
+    urgent = fleet.add_job(min_count=3, cohort_size=3, priority=10, load_seconds=200)
+    assert fleet.run_until(lambda: len(urgent.clients) == 3, 20)
+    urgent.client_load_seconds = dict.fromkeys(training.clients, 5)
+    assert not fleet.run_until(lambda: len(training.clients) < 6, 190)
+
+
+@pytest.mark.parametrize("priority", [0.1, 1, 10])
+def test_an_evaluation_exchanges_a_finished_client_to_replace_a_hung_one(priority):
+    fleet = ModelFleet(8, random.Random(0))
+    training = fleet.add_job(min_count=4, cohort_size=4)
+    fleet.run_for(30)
+    faults = {min(fleet.clients.keys() - training.clients.keys()): "deadlocked_step"}
+    fields = {"is_evaluation": True, "round_count": 1, "faults": faults}
+    evaluation = fleet.add_job(min_count=4, cohort_size=4, priority=priority, **fields)
+    assert not fleet.run_until(lambda: len(training.list_ready_ids()) < training.min_count, 120)
+    assert evaluation.commit_times
+
+
+def start_evaluation_on_all_clients(step_seconds):
+    """Return the fleet, the training job and the evaluation. Only client-0 needs `step_seconds`."""
+    fleet = ModelFleet(4, random.Random(0))
+    training = fleet.add_job(min_count=3, cohort_size=4)
+    fleet.run_for(30)
+    fields = {"is_evaluation": True, "round_count": 1, "client_step_seconds": {"client-0": step_seconds}}
+    evaluation = fleet.add_job(min_count=4, cohort_size=4, priority=5, **fields)
+    assert fleet.run_until(lambda: len(evaluation.delivered_ids) == 3 and len(training.clients) == 3, 90)
+    return fleet, training, evaluation
+
+
+def test_an_evaluation_keeps_its_last_client_if_all_others_have_delivered():
+    fleet, training, evaluation = start_evaluation_on_all_clients(900)
+    assert not fleet.run_until(lambda: set(evaluation.clients) != {"client-0"}, 830)
+    assert fleet.run_until(lambda: evaluation.commit_times, 90)
+    assert len(training.commit_times) > 80
+
+
+def test_an_evaluation_takes_released_clients_again_if_their_updates_are_lost():
+    fleet, _, evaluation = start_evaluation_on_all_clients(150)
+    fleet.run_for(20)
+    evaluation.delivered_ids.clear()
+    assert fleet.run_until(lambda: evaluation.commit_times, 120)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hung clients look slow, and fill the share")
+@pytest.mark.parametrize("fault", ["hung_load", "hung_step"])
+def test_an_evaluation_whose_clients_all_hang_takes_the_surplus_of_a_job_of_equal_priority(fault):
+    fleet = ModelFleet(12, random.Random(0))
+    fleet.add_job(min_count=2, cohort_size=12)
+    fleet.run_for(30)
+    evaluation = fleet.add_job(min_count=4, cohort_size=4, is_evaluation=True, round_count=1)
+    fleet.run_until(lambda: evaluation.clients, 20)
+    evaluation.faults = dict.fromkeys(evaluation.clients, fault)
+    assert fleet.run_until(lambda: evaluation.commit_times, 300)

@@ -12,6 +12,8 @@ from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.eligibility import AttributeRange
 from fedlap.protocol.errors import NotFoundError
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.transport.server import get_identity
 from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS
@@ -410,3 +412,28 @@ def test_a_job_with_hung_clients_gives_them_up_during_a_long_upload(
         await cluster.wait_for_version(1, 200, OTHER_ID)
 
     run_checked_simulation(run_schedule, parameter_count=2**20, coordinator_count=1)
+
+
+def test_an_evaluation_releases_its_finished_clients_once(client_faults, withdrawals):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=4)
+        await cluster.start_clients()
+        await cluster.wait_for_version(2)
+        versions = {"baseline": f"{JOB_ID}@0", "candidate": f"{JOB_ID}@2"}
+        spec = JobSpec(
+            kind="evaluation", rounds=1, min_updates=4, clients_per_round=4, priority=5, **versions
+        )
+        cluster.job_ids.append(OTHER_ID)
+        cluster.concurrent_job_ids |= {JOB_ID, OTHER_ID}
+        cluster.checker.record_submission(OTHER_ID)
+        await cluster.run_as_operator(cluster.operator.submit_job(JobSubmission(OTHER_ID, spec)))
+        await asyncio.sleep(DELAY_SECONDS / 2)
+        version = (await cluster.get_status()).latest_version
+        await cluster.wait_for_version(version + 3, DELAY_SECONDS / 2)
+        assert "3 of 4 updates" in (await cluster.get_status(OTHER_ID)).reason
+        released_ids = sorted(client_id for job_id, client_id in withdrawals if job_id == OTHER_ID)
+        assert released_ids == ["client-1", "client-2", "client-3"]
+
+    client_faults[0, OTHER_ID] = "hung_round"
+    run_checked_simulation(run_schedule, is_masked=True)

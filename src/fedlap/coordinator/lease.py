@@ -6,7 +6,7 @@ reports nothing until it ends, so the timeouts double after each term that compe
 """
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 from dataclasses import dataclass
 
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
@@ -50,6 +50,8 @@ class JobActivity:
     """The servers accept no update, so a retry would be useless."""
     is_evaluation: bool = False
     """Its clients report no progress between their load and their update."""
+    evaluated_ids: Set[str] = frozenset()
+    """In an evaluation, the clients whose updates count. It has no further work for them."""
 
     def may_be_loading(self, client: InvitedClient, now: float) -> bool:
         """Return whether `client` may be in a load of this job, which it ends before any other call."""
@@ -66,7 +68,7 @@ class Lease:
         self.blocked_at: float | None = None
         self.committed_at = -math.inf
         self.finished_at = -math.inf
-        """The time of the latest commit or `has_finished_client`."""
+        """The time of the latest commit, `has_finished_client` or `evaluated_ids`."""
         self.is_in_first_load = False
         """No term has expired, and every client is loading and within _FIRST_LOAD_TIMEOUT_SECONDS."""
         self.has_moved_clients = False
@@ -85,6 +87,10 @@ class Lease:
     @property
     def is_blocked(self) -> bool:
         return self.blocked_at is not None
+
+    @property
+    def is_in_first_evaluation(self) -> bool:
+        return self.activity.is_evaluation and self.failure_count == 0
 
     @property
     def retry_at(self) -> float:
@@ -127,7 +133,7 @@ class Lease:
         if has_committed:
             self.committed_at, self.failure_count, self.blocked_at, self._max_step_count = now, 0, None, 0
             self._end_term()
-        if has_committed or activity.has_finished_client:
+        if has_committed or activity.has_finished_client or activity.evaluated_ids:
             self.finished_at = now
         self.is_in_first_load = self.failure_count == 0 and all(
             is_loading(client)
@@ -184,10 +190,9 @@ class Lease:
         if self.activity.is_idle or self.activity.has_outage:
             return self.activity.timeout_seconds
         has_loading_client = any(map(is_loading, self.activity.lagging_clients))
-        is_first_evaluation_term = self.activity.is_evaluation and self.failure_count == 0
         return max(
             _JOB_TIMEOUT_FACTOR * self._client_timeout_seconds,
-            _FIRST_LOAD_TIMEOUT_SECONDS * (self.is_in_first_load or is_first_evaluation_term),
+            _FIRST_LOAD_TIMEOUT_SECONDS * (self.is_in_first_load or self.is_in_first_evaluation),
             LOAD_TIMEOUT_FACTOR * self.activity.load_seconds * has_loading_client,
         )
 
