@@ -5,10 +5,12 @@ import shutil
 
 import pytest
 
+from fedlap.aggregator.server import run_aggregator
 from fedlap.operations import open_operator_client
 from fedlap.operations.backups.backup import create_backup, restore_backup
 from fedlap.operations.cluster.changes import rotate_key
 from fedlap.operations.cluster.provisioning import get_node_directory
+from tests.coordinator.fleet import run_tasks
 from tests.revocations.test_list import has_stored_entry, request_status, run_nodes
 from tests.support.cluster import provision_cluster, wait_until
 
@@ -64,3 +66,21 @@ async def test_chunks_of_an_authority_that_was_added_after_the_backup_return(tmp
         await operator.list_jobs()
         for subject in ("earlier", "later"):
             assert await request_status(directory, "coordinator-1", subject) == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the collection has ended")
+async def test_an_aggregator_that_joins_after_the_restore_returns_its_chunks(tmp_path):
+    chunk_directory = await revoke_after_backup(tmp_path / "former", "subject:former")
+    provision_cluster(directory := tmp_path / "new", aggregator_count=2, key_holder_count=0)
+    late_directory = get_node_directory(directory, "aggregator-2")
+    shutil.copytree(chunk_directory, late_directory / "data/revocations")
+    restore_backup(tmp_path / "former/backup", get_node_directory(directory, "coordinator-1"))
+
+    async def is_refused():
+        return await request_status(directory, "coordinator-1", "former") == 401
+
+    async with run_nodes(directory, *NODE_IDS), open_operator_client(directory / "operator.toml") as operator:
+        await operator.list_jobs()
+        assert not await is_refused()
+        async with run_tasks([run_aggregator(late_directory)]):
+            await wait_until(is_refused, 60)
