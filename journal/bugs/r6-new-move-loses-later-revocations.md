@@ -12,3 +12,17 @@ whose authority the record names, and warns about the others.
 **Tests.** `tests/revocations/test_new_cluster.py`. The script passes.
 
 **Cost.** One record field, and one write after each change of the authorities.
+
+## An aggregator that joins later
+
+**Found by** two model testers, with `new_cluster_ignores_drained_aggregators_revocation` and `late_aggregator_loses_revocation_after_rotation`. The guarantees say that its revocations apply once it joins. They did not, if another authority had signed them.
+
+**Cause.** The leader fetched other authorities' chunks only until the awaited aggregators had answered.
+
+**Fix.** The record lists the aggregators that have answered since the last restore, and each other one has its own collection when it joins.
+
+**Rejected.** Accepting those chunks at any time, which would let a stolen, retired authority revoke for ever.
+
+**Test.** `test_an_aggregator_that_joins_after_the_restore_returns_its_chunks`. Both scripts pass.
+
+**Cost.** One record field, and one write per aggregator after a restore.

@@ -68,7 +68,6 @@ async def test_chunks_of_an_authority_that_was_added_after_the_backup_return(tmp
             assert await request_status(directory, "coordinator-1", subject) == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the collection has ended")
 async def test_an_aggregator_that_joins_after_the_restore_returns_its_chunks(tmp_path):
     chunk_directory = await revoke_after_backup(tmp_path / "former", "subject:former")
     provision_cluster(directory := tmp_path / "new", aggregator_count=2, key_holder_count=0)

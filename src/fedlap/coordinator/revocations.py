@@ -106,17 +106,26 @@ class ClusterRevocations(RevocationOwner):
 
     def _is_collecting_from(self, node_id: str) -> bool:
         state = self._store.state
-        return state.awaited_aggregator_ids is not None or node_id in state.unread_list_aggregator_ids
+        is_open = state.awaited_aggregator_ids is not None or node_id in state.unread_list_aggregator_ids
+        return is_open or self._is_uncollected(node_id)
+
+    def _is_uncollected(self, node_id: str) -> bool:
+        """Return whether `node_id` is an aggregator that has not answered since a restore."""
+        node_ids = self._store.state.collected_aggregator_ids
+        return node_ids is not None and node_id not in (*node_ids, *self._replica_urls)
 
     async def _record_collection(self, node_id: str, has_unread_files: bool) -> None:
         """A restore does not wait for an unreadable file, but its collection stays open for that node."""
 
         def update_ids(state: ServiceState) -> ServiceState:
+            if (node_ids := state.collected_aggregator_ids) is not None:
+                state = replace(state, collected_aggregator_ids=tuple(sorted({*node_ids, node_id})))
             other_ids = tuple(item for item in state.unread_list_aggregator_ids if item != node_id)
             return replace(state, unread_list_aggregator_ids=(*other_ids, node_id) if is_open else other_ids)
 
         if node_id not in self._replica_urls:
             is_open = has_unread_files and self._is_collecting_from(node_id)
-            if is_open != (node_id in self._store.state.unread_list_aggregator_ids):
+            was_open = node_id in self._store.state.unread_list_aggregator_ids
+            if is_open != was_open or self._is_uncollected(node_id):
                 await self._store.update_state(update_ids)
             self._collected_ids.add(node_id)

@@ -199,6 +199,8 @@ class ServiceState(msgspec.Struct, frozen=True, kw_only=True):
     """By node id, every aggregator that has registered with a leader."""
     awaited_aggregator_ids: tuple[str, ...] | None = None
     """From a restore until these aggregators, and at least one, have returned their revocations."""
+    collected_aggregator_ids: tuple[str, ...] | None = None
+    """Those that have done so since the last restore, including late ones. None without a restore."""
     unread_list_aggregator_ids: tuple[str, ...] = ()
     """The aggregators that could not read a list at that time, and still cannot."""
     audit_log: Log[AuditEntry] = msgspec.field(default_factory=Log)

@@ -341,6 +341,7 @@ def _copy_ended_state(
             backup_losses=(),
             aggregator_urls={},
             awaited_aggregator_ids=_list_awaited_aggregators(state, restored_node),
+            collected_aggregator_ids=(),
             draining_node_ids=(),
             audit_log=state.audit_log.append(_create_restore_entry(state, restored_node.node_id)),
             unlogged_entry_count=state.unlogged_entry_count + 1,
