@@ -1,4 +1,4 @@
-"""A restore into a cluster with another authority collects the former cluster's later revocations."""
+"""Nodes that lack the authority of later revocations collect them, after a restore or a replacement."""
 
 import asyncio
 import shutil
@@ -6,10 +6,10 @@ import shutil
 import pytest
 
 from fedlap.aggregator.server import run_aggregator
-from fedlap.operations import open_operator_client
+from fedlap.operations import OperatorClient, open_operator_client
 from fedlap.operations.backups.backup import create_backup, restore_backup
-from fedlap.operations.cluster.changes import rotate_key
-from fedlap.operations.cluster.provisioning import get_node_directory
+from fedlap.operations.cluster.changes import renew_credentials, replace_node, rotate_key
+from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from tests.coordinator.fleet import run_tasks
 from tests.revocations.test_list import has_stored_entry, request_status, run_nodes
 from tests.support.cluster import provision_cluster, wait_until
@@ -83,3 +83,23 @@ async def test_an_aggregator_that_joins_after_the_restore_returns_its_chunks(tmp
         assert not await is_refused()
         async with run_tasks([run_aggregator(late_directory)]):
             await wait_until(is_refused, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restore follows endorsements")
+async def test_a_single_key_holder_from_an_earlier_directory_regains_chunks_of_a_later_authority(tmp_path):
+    provision_cluster(directory := tmp_path / "current")
+    shutil.copytree(directory, archive := tmp_path / "archive")
+    for step in ("add", "activate"):
+        rotate_key(directory / "key-holders", "certificate", step)
+    renew_credentials(directory)
+    profile = create_access_profile(directory / "key-holders", "operator", "program")
+    async with run_nodes(directory, "coordinator-1", "key-holder-1"), OperatorClient(profile) as client:
+        await client.add_revocation("subject:stolen")
+
+    async def is_refused():
+        return await request_status(archive, "key-holder-1", "stolen") == 401
+
+    shutil.copytree(*(get_node_directory(path, "coordinator-1") / "data" for path in (directory, archive)))
+    replace_node(archive / "key-holders", "key-holder-1")
+    async with run_nodes(archive, "coordinator-1", "key-holder-1"):
+        await wait_until(is_refused, 60)
