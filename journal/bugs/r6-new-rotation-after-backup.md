@@ -7,9 +7,12 @@
 **Fix.** `rotate certificate add` signs the new authority's fingerprint under the previous authority. Every chunk carries these endorsements, and during a restore's collection the leader follows them back to an authority that it knows.
 The thief of a former authority's key gains nothing, because that collection already accepted its chunks.
 
+A second model tester found the same loss at a single key holder that was replaced from an earlier directory (`key_holder_loses_revocation_after_rotation`), where the coordinator then deleted its rejected copy.
+So every leader accepts, at any time, a chunk whose endorsements lead to a current authority.
+
 **Rejected.** Accepting any chunk during the collection: one aggregator, or the disk of an unrelated cluster, could then revoke every user and node.
 
-**Tests.** `test_chunks_of_an_authority_that_was_added_after_the_backup_return`, after one and two rotations, and `test_only_the_previous_authority_can_endorse_a_chunk_s_authority`. The script passes, also with `--new-cluster`.
+**Tests.** `test_chunks_of_an_authority_that_was_added_after_the_backup_return`, after one and two rotations, `test_only_the_previous_authority_can_endorse_a_chunk_s_authority` and `test_a_single_key_holder_from_an_earlier_directory_regains_chunks_of_a_later_authority`. Both scripts pass, the first also with `--new-cluster`.
 
 **Not covered.** A rotation whose `add` ran under 0.5.0 has no endorsement. The upgrade's second backup names that authority.
 

@@ -85,7 +85,6 @@ async def test_an_aggregator_that_joins_after_the_restore_returns_its_chunks(tmp
             await wait_until(is_refused, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restore follows endorsements")
 async def test_a_single_key_holder_from_an_earlier_directory_regains_chunks_of_a_later_authority(tmp_path):
     provision_cluster(directory := tmp_path / "current")
     shutil.copytree(directory, archive := tmp_path / "archive")

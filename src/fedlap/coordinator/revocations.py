@@ -17,9 +17,8 @@ from fedlap.runtime.audit_log import SERVICE_ACTOR
 from fedlap.runtime.revocations.owner import RevocationOwner, compute_lease_seconds
 from fedlap.runtime.revocations.receiver import RevocationReceiver
 from fedlap.runtime.tasks import run_all
-from fedlap.security.certificates import load_certificates
 from fedlap.security.machines import parse_machine_id
-from fedlap.security.manifest_signatures import get_fingerprint
+from fedlap.security.manifest_signatures import list_fingerprints
 from fedlap.security.signed_revocations import VerifiedChunk
 from fedlap.security.signed_urls import compute_key_digest
 from fedlap.security.tokens import read_unverified_claims
@@ -99,10 +98,7 @@ class ClusterRevocations(RevocationOwner):
 
     def _list_fingerprints(self) -> list[str]:
         credentials = self._node.credentials
-        certificates = load_certificates(
-            credentials.authority_certificates + credentials.retired_certificates
-        )
-        return list(map(get_fingerprint, certificates))
+        return list_fingerprints(credentials.authority_certificates + credentials.retired_certificates)
 
     def _is_collecting_from(self, node_id: str) -> bool:
         state = self._store.state

@@ -107,3 +107,7 @@ def verify_manifest_signature(
 
 def get_fingerprint(certificate: x509.Certificate) -> str:
     return certificate.fingerprint(hashes.SHA256()).hex()
+
+
+def list_fingerprints(certificates_pem: str) -> list[str]:
+    return list(map(get_fingerprint, load_certificates(certificates_pem)))

@@ -7,8 +7,8 @@ from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.log import Log
 from fedlap.protocol.revocation_messages import Chunk
-from fedlap.security.certificates import issue_signing_certificate, load_certificates
-from fedlap.security.manifest_signatures import get_fingerprint, sign_manifest, verify_manifest_signature
+from fedlap.security.certificates import issue_signing_certificate
+from fedlap.security.manifest_signatures import list_fingerprints, sign_manifest, verify_manifest_signature
 from fedlap.security.signing_keys import KeyPair
 
 MAX_CHUNK_LENGTH = 2**13
@@ -30,7 +30,7 @@ class VerifiedChunk:
         return self.content.entries
 
     def is_signed_by(self, authorities_pem: str) -> bool:
-        return self.authority_fingerprint in map(get_fingerprint, load_certificates(authorities_pem))
+        return self.authority_fingerprint in list_fingerprints(authorities_pem)
 
     def is_endorsed_by(self, fingerprints: Container[str]) -> bool:
         """Return whether the signer's authority is one of `fingerprints`, or replaced one by rotations."""
@@ -47,7 +47,7 @@ class VerifiedChunk:
 
 def endorse_authority(authority: KeyPair, next_authority: KeyPair) -> dict[str, str]:
     """Return the fingerprint of `next_authority`, with a signature of it under `authority`."""
-    fingerprint = get_fingerprint(load_certificates(next_authority.public)[0])
+    (fingerprint,) = list_fingerprints(next_authority.public)
     key = issue_signing_certificate(authority, "rotation")
     return {fingerprint: sign_manifest(key, _compute_endorsement_digest(fingerprint))}
 
@@ -66,7 +66,7 @@ def sign_chunk(
     key: KeyPair, entries: tuple[str, ...], endorsements: Mapping[str, str] | None = None
 ) -> VerifiedChunk:
     digest = _compute_list_digest(entries)
-    fingerprint = get_fingerprint(load_certificates(key.public)[-1])
+    fingerprint = list_fingerprints(key.public)[-1]
     chunk = Chunk(entries, sign_manifest(key, digest), dict(endorsements or {}))
     return _identify_chunk(chunk, digest, fingerprint)
 

@@ -22,6 +22,7 @@ from fedlap.runtime.revocations.store import CHUNK_TIMEOUT_SECONDS, fetch_chunk
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.generations import HASH_PREFIX, list_lookup_keys
 from fedlap.security.machines import list_replacement_ids
+from fedlap.security.manifest_signatures import list_fingerprints
 from fedlap.security.signed_revocations import MAX_CHUNK_LENGTH, VerifiedChunk, sign_chunk, split_entries
 from fedlap.security.tokens import Identity, RejectedTokenError, validate_revocation
 from fedlap.transport.access import EXEMPTION_KEY
@@ -104,7 +105,7 @@ class RevocationOwner(abc.ABC):
 
     def _may_return_chunk(self, chunk: VerifiedChunk, node_id: str) -> bool:
         """Return whether `node_id` may add `chunk` to the list. A retired authority may be stolen."""
-        return chunk.is_signed_by(self._node.credentials.authority_certificates)
+        return chunk.is_endorsed_by(list_fingerprints(self._node.credentials.authority_certificates))
 
     def _is_collecting_from(self, node_id: str) -> bool:
         """Return whether a restore awaits the chunks of `node_id`."""
@@ -173,7 +174,7 @@ class RevocationOwner(abc.ABC):
         if chunk.chunk_id in self._obsolete_ids:
             return
         if entries := await asyncio.to_thread(self._select_new_entries, chunk.entries):
-            if not self._may_return_chunk(chunk, node_id):
+            if not await asyncio.to_thread(self._may_return_chunk, chunk, node_id):
                 raise ForbiddenError(f"no current authority has signed its chunk {chunk.chunk_id}")
             await self.add_entries(entries)
 
