@@ -421,6 +421,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: one flipped bit in issued_profile.json ended a client at every start](r6-new-corrupt-issued-profile.md)
 - [New: a damaged audit segment blocked the merge of a key holder's intact costs](r6-new-damaged-audit-log-blocks-merge.md)
 - [New: a damaged revocation segment blocked the merge of a key holder's intact costs](r6-new-damaged-revocations-block-merge.md)
+- [New: after a new enrolment, clients declined a job for up to an hour](r6-new-decline-outlasts-enrolment.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [New: a certain majority of losses that are not finite did not pause a job with a withheld set](r6-new-diverged-majority-with-withheld-set.md)
 - [new: the documented export of a delta was refused after that of the same GGUF file](r6-new-documented-delta-export.md)
@@ -491,6 +492,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a job is starved beside another if some clients fail only in it](r6-new-refused-updates-starve-job.md)
 - [New: a rehearsal omitted the clients without chats of the job's periods](r6-new-rehearsal-inactive-clients.md)
 - [new: `os.chdir` in the application changed the meaning of a client's relative paths](r6-new-relative-paths-after-chdir.md)
+- [New: the remedy for an expiring certificate authority did nothing](r6-new-renewal-under-expired-authority.md)
 - [New: a repeated backup stopped saying that the ended jobs are left out](r6-new-repeated-backup-hides-missing-jobs.md)
 - [New: with clients of 0.5.0, version 1's gain was stated as a later version's](r6-new-repeated-difference-as-later-gain.md)
 - [new: one stale update caused two resyncs of its block](r6-new-repeated-resync.md)
@@ -505,6 +507,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: devices that `key-holder revoke` had revoked counted as clients with a full budget](r6-new-revoked-subjects-counted.md)
 - [new: the deletion of one chat ended a round's training on all later chats of the file](r6-new-rewritten-file-ends-round.md)
 - [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
+- [New: a restore lost the later revocations if `certificate` was rotated after the backup](r6-new-rotation-after-backup.md)
 - [new: a rotation step that failed at the issuer's files was recorded, and could not be repeated](r6-new-rotation-fails-at-issuer.md)
 - [new: saving the chat file in place ended a round's training](r6-new-save-in-place-ends-round.md)
 - [A small job's replies shortened a large job's timeout at the key holders](r6-new-shared-key-holder-timeout.md)
