@@ -1,0 +1,101 @@
+"""A temporary directory that is full for a while costs a trainer no import, no chat and no exit."""
+
+import contextlib
+import errno
+import json
+import os
+import pickle
+import resource
+import subprocess
+import sys
+import tempfile
+from unittest import mock
+
+import pytest
+
+from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.training.backend_choice import BackendOptions
+from fedlap.training.trainer import ChatTrainer
+from tests.support.checkpoints import create_checkpoint, create_messages
+from tests.support.imported_job import ImportedJob
+from tests.training.test_crafted_templates import HELD_OUT_QUESTIONS, load_private_trainer
+from tests.training.test_encoder_restart import count_examples, kill_encoder
+
+pytestmark = pytest.mark.xfail(strict=True, reason="tempfile reports a full disk as ENOENT")
+
+# A new process, because the test's own has imported PyTorch.
+LOAD_PROGRAM = """
+import pickle, resource, sys
+from fedlap.training.backend_choice import BackendOptions, open_backend
+
+descriptor, asset_directory, blocks = pickle.load(sys.stdin.buffer)
+limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+for limit_bytes in (0, limits[0]):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limits[1]))
+    try:
+        open_backend(descriptor, asset_directory, blocks.__getitem__, BackendOptions("pytorch"))
+        print("loaded")
+    except OSError as error:
+        print(error.errno)
+"""
+
+
+@contextlib.contextmanager
+def fail_file_writes():
+    """Also in child processes. As in a new process, tempfile has not chosen its directory."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        with mock.patch.object(tempfile, "tempdir", None):
+            yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def load_trainer(directory, policy):
+    """Of its two chats only the one with reasoning needs Jinja."""
+    job = ImportedJob(create_checkpoint(directory / "model"), directory, policy)
+    chats = ({"messages": create_messages("Hello", reply)} for reply in ("Hi", "<think>Greet.</think>Hi"))
+    (path := directory / "chats.jsonl").write_text("".join(json.dumps(chat) + "\n" for chat in chats))
+    job.load_trainer(trainer := ChatTrainer(path, backend_options=BackendOptions("pytorch")))
+    return trainer
+
+
+def test_pytorch_loads_once_there_is_space(tmp_path):
+    job = ImportedJob(create_checkpoint(tmp_path / "model"), tmp_path)
+    result = subprocess.run(
+        [sys.executable, "-B", "-c", LOAD_PROGRAM],
+        input=pickle.dumps((job.descriptor, job.asset_directory, job.blocks)),
+        env={name: value for name, value in os.environ.items() if name != "TORCHINDUCTOR_CACHE_DIR"},
+        capture_output=True,
+    )
+
+    assert result.stdout.decode().split() == [str(errno.ENOSPC), "loaded"], result.stderr.decode()
+
+
+def test_first_chat_that_needs_jinja_reports_a_full_disk(tmp_path):
+    trainer = load_trainer(tmp_path, None)
+    with fail_file_writes(), pytest.raises(OSError, match="temporary directory") as failure:
+        count_examples(trainer)
+
+    assert failure.value.errno == errno.ENOSPC and count_examples(trainer) == 2
+
+
+def test_private_job_skips_a_chat_that_needs_jinja_only_while_the_disk_is_full(tmp_path):
+    trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
+    with fail_file_writes():
+        example_count = count_examples(trainer)
+
+    assert (example_count, count_examples(trainer)) == (1, 2)
+    trainer.unload_model()
+
+
+def test_private_job_keeps_its_chats_if_the_encoder_cannot_restart(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "a", "b", *HELD_OUT_QUESTIONS)
+    kill_encoder(trainer)
+    with fail_file_writes():
+        example_count, loss = count_examples(trainer), trainer.evaluate_held_out()
+
+    assert (example_count, loss, count_examples(trainer)) == (0, None, 2)
+    assert trainer.evaluate_held_out() is not None
+    trainer.unload_model()
