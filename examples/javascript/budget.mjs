@@ -95,7 +95,7 @@ export class Budget {
     return this.#countRemainingRounds() > 0 && this.#listBlockCharges(round).every(([distance]) => distance > 0);
   }
 
-  /** Return the update's norm_factor, once the charge is durable. canAfford must hold. */
+  /** Return the update's norm_factor, once the charge is durable. A failed write charges nothing. canAfford must hold. */
   chargeRound(round) {
     const { round_costs: roundCosts } = this.#charges;
     const { noise_correlation: correlation = 0, spending_exponent: exponent = 1 } = this.#descriptor.masking.guarantee;
@@ -121,10 +121,17 @@ export class Budget {
     const share = Math.max(1 - (1 - 1 / clientCount) ** exponent, 1 / jobCount);
     const normFactor = Math.floor(computeNormFactor(this.#statisticsCost + share * valueBudget));
     const norm = normFactor / FULL_NORM_FACTOR;
+    const { cost: previousCost, cluster_id: previousClusterId } = this.#charges;
     roundCosts[round] = this.#statisticsCost + this.#valueCost * norm * (norm + 2 * overlap);
     this.#charges.cost += roundCosts[round];
     this.#charges.cluster_id = this.#clusterId;
-    this.#ledger.saveCharges();
+    try {
+      this.#ledger.saveCharges();
+    } catch (error) {
+      delete roundCosts[round];
+      Object.assign(this.#charges, { cost: previousCost, cluster_id: previousClusterId });
+      throw error;
+    }
     return normFactor;
   }
 

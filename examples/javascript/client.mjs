@@ -351,7 +351,6 @@ export class Client extends EventEmitter {
       stepSeconds + 1.15 * this.#uploadSeconds < this.#getSecondsLeft(assignment)
     );
     if (job.violation || !(job.budget?.canAfford(assignment.round) ?? true)) return; // The policy has changed.
-    job.trainedRounds.add(assignment.round);
     const delta = weights.map((value, index) => value - base[index]);
     if (!delta.every(Number.isFinite) || !Number.isFinite(trainLoss ?? 0)) {
       // Only its update can report that a round has diverged.
@@ -359,6 +358,7 @@ export class Client extends EventEmitter {
       trainLoss = Infinity;
     }
     const normFactor = job.budget?.chargeRound(assignment.round);
+    job.trainedRounds.add(assignment.round); // After a failed charge the round is trained again.
     const { masking } = descriptor;
     const statistics = { trainLoss, shares: Array(3).fill(stepCount / maxStepCount) };
     const header = { stepCount, baseDigest: assignment.base_digest, round: assignment.round, statistics };

@@ -31,7 +31,8 @@ export class CredentialStatus {
 
   recordRefusal(credential) {
     if (!hasExpired(credential) || this.isUnusable(credential)) return;
-    this.#refusedDigest = computeDigest(credential);
-    writeRecord(this.#path, { refused_digest: this.#refusedDigest });
+    const digest = computeDigest(credential);
+    writeRecord(this.#path, { refused_digest: digest });
+    this.#refusedDigest = digest;
   }
 }

@@ -1,14 +1,18 @@
 // A small durable JSON file whose damage is detected.
 
 import { closeSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { constants } from "node:os";
 import { dirname } from "node:path";
 
 import { computeDigest } from "./chain.mjs";
 
 function syncPath(path) {
   const descriptor = openSync(path, "r");
-  fsyncSync(descriptor);
-  closeSync(descriptor);
+  try {
+    fsyncSync(descriptor);
+  } finally {
+    closeSync(descriptor);
+  }
 }
 
 /** Return the fields of the file, or none if it does not exist. Throw if it is damaged. */
@@ -28,11 +32,16 @@ export function readRecord(path) {
   return fields;
 }
 
-/** Return once `fields` are durable. */
+/** Return once `fields` are durable. The error of a full disk is retryable. */
 export function writeRecord(path, fields) {
   const checksum = computeDigest(JSON.stringify(fields));
-  writeFileSync(`${path}.new`, JSON.stringify({ format_version: 2, checksum, ...fields }));
-  syncPath(`${path}.new`);
-  renameSync(`${path}.new`, path);
-  syncPath(dirname(path));
+  try {
+    writeFileSync(`${path}.new`, JSON.stringify({ format_version: 2, checksum, ...fields }));
+    syncPath(`${path}.new`);
+    renameSync(`${path}.new`, path);
+    syncPath(dirname(path));
+  } catch (error) {
+    error.isRetryable = [constants.errno.ENOSPC, constants.errno.EDQUOT].includes(-error.errno);
+    throw error;
+  }
 }

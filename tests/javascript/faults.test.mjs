@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, rmdirSync, symlinkSync, writeFileSync } from "node:fs";
 import https from "node:https";
 import net from "node:net";
 import test from "node:test";
@@ -174,6 +174,22 @@ test("budgets that are open together keep and count each other's charges", OPTIO
   const { a, b } = readRecord(path).jobs;
   assert.deepEqual([Object.keys(a.round_costs), Object.keys(b.round_costs)], [["1"], ["2"]]);
   assert.equal(first.createReport().remaining_cost, computeMaxCost(8) - (a.cost + b.cost));
+});
+
+test("a charge whose write has failed is not paid, and its retry is durable", OPTIONS, () => {
+  const masking = { guarantee: { epsilon: 8, account: "job", budget_per_round: 0.25 }, noise_multiplier: 2 };
+  const chain = { descriptor: { masking, spec: { rounds: 5 }, layout: { blocks: [{}, {}] } }, descriptorDigest: "digest" };
+  const path = `${mkdtempSync("client-")}/ledger.json`;
+  const openBudget = () => new Budget(new Ledger(path), chain, Infinity, "cluster");
+  const budget = openBudget();
+  mkdirSync(`${path}.new`);
+  assert.throws(() => budget.chargeRound(1), { code: "EISDIR", isRetryable: false });
+  assert.deepEqual(budget.createReport(), openBudget().createReport());
+
+  rmdirSync(`${path}.new`);
+  budget.chargeRound(1);
+  assert.deepEqual(openBudget().createReport().paid_rounds, [1]);
+  assert.deepEqual(budget.createReport(), openBudget().createReport());
 });
 
 test("a policy line that the profile's parser cannot read is refused", OPTIONS, () => {

@@ -21,7 +21,6 @@ pytestmark = pytest.mark.skipif(
 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ENOSPC ends the client")
 @pytest.mark.parametrize("file_name", ["ledger.json", "ledger.json.position"])
 async def test_client_retries_a_write_and_finishes_a_private_job(tmp_path, capfd, file_name):
     blobs, ledger_path, error_lines = open_model_store(tmp_path), tmp_path / "ledger.json", []
