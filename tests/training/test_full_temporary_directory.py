@@ -21,13 +21,16 @@ from tests.support.imported_job import ImportedJob
 from tests.training.test_crafted_templates import HELD_OUT_QUESTIONS, load_private_trainer
 from tests.training.test_encoder_restart import count_examples, kill_encoder
 
-pytestmark = pytest.mark.xfail(strict=True, reason="tempfile reports a full disk as ENOENT")
-
-# A new process, because the test's own has imported PyTorch.
+# A new process, because the test's own has imported PyTorch. The disk is full again during the import.
 LOAD_PROGRAM = """
-import pickle, resource, sys
+import errno, os, pickle, resource, sys
 from fedlap.training.backend_choice import BackendOptions, open_backend
 
+def fail_mkdir(event, arguments):
+    if event == "os.mkdir" and "torch" in sys.modules and not os.path.exists(arguments[0]):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+sys.addaudithook(fail_mkdir)
 descriptor, asset_directory, blocks = pickle.load(sys.stdin.buffer)
 limits = resource.getrlimit(resource.RLIMIT_FSIZE)
 for limit_bytes in (0, limits[0]):
@@ -63,10 +66,11 @@ def load_trainer(directory, policy):
 
 def test_pytorch_loads_once_there_is_space(tmp_path):
     job = ImportedJob(create_checkpoint(tmp_path / "model"), tmp_path)
+    environment = {name: value for name, value in os.environ.items() if name != "TORCHINDUCTOR_CACHE_DIR"}
     result = subprocess.run(
         [sys.executable, "-B", "-c", LOAD_PROGRAM],
         input=pickle.dumps((job.descriptor, job.asset_directory, job.blocks)),
-        env={name: value for name, value in os.environ.items() if name != "TORCHINDUCTOR_CACHE_DIR"},
+        env=environment | {"TMPDIR": str(tmp_path)},
         capture_output=True,
     )
 

@@ -13,6 +13,16 @@ from typing import IO
 from fedlap.storage.locks import LOCK_FILE_NAME
 
 
+def require_temporary_space() -> None:
+    """Raise OSError unless a temporary file can be written. tempfile reports a full disk as ENOENT."""
+    try:
+        directory = tempfile.gettempdir()
+    except FileNotFoundError as error:
+        raise OSError(errno.ENOSPC, f"{error.strerror}; free space, or set TMPDIR") from error
+    with tempfile.TemporaryFile(buffering=0, dir=directory) as file:
+        file.write(b"\0")
+
+
 def _lock_scratch_directory(directory: Path) -> IO[str] | None:
     """Return the open lock file, or None if another process uses or deletes `directory`."""
     try:

@@ -3,12 +3,14 @@
 import importlib.util
 import logging
 import os
+import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 from fedlap.protocol.job import JobDescriptor
 from fedlap.runtime.cpus import count_usable_cpus
+from fedlap.storage.scratch import require_temporary_space
 from fedlap.training.backend import BlockReader, ModelBackend, UnsupportedModelError
 
 # The interpreter, a tokenizer of 128,000 tokens and a round's arrays. See journal/small-client.md.
@@ -47,6 +49,15 @@ def _open_engine(
     )
 
 
+def _create_pytorch_cache_directory() -> None:
+    """Otherwise the import of torch._dynamo creates it, and after one failure every later import fails."""
+    if "TORCHINDUCTOR_CACHE_DIR" not in os.environ:
+        require_temporary_space()
+        directory = Path(tempfile.gettempdir(), f"torchinductor_uid_{os.getuid()}")
+        directory.mkdir(exist_ok=True)
+        os.environ["TORCHINDUCTOR_CACHE_DIR"] = str(directory)
+
+
 def open_backend(
     job: JobDescriptor, asset_directory: Path, read_block: BlockReader, options: BackendOptions
 ) -> ModelBackend:
@@ -59,6 +70,7 @@ def open_backend(
                     f"the model needs the PyTorch back end of the extra [train]: {error}"
                 ) from None
             logger.info("training with PyTorch: %s", error)
+    _create_pytorch_cache_directory()
     from fedlap.training.pytorch.backend import PyTorchBackend
     from fedlap.training.pytorch.threads import set_thread_count
 

@@ -14,6 +14,7 @@ from fedlap.training.chats.held_out import list_held_out_replies
 from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
 from fedlap.training.encoding.client_encoder import ClientEncoder
 from fedlap.training.encoding.examples import Example
+from fedlap.training.encoding.isolated_encoder import EncoderStartError
 
 # At most 16 MB. It holds all of a typical client's examples, so that later passes tokenise nothing.
 _MAX_CACHED_TOKENS = 2**20
@@ -133,7 +134,11 @@ class ClientDataset:
                 continue
             segment = int(generator.integers(len(reply_indexes))) // SEGMENT_REPLY_COUNT
             chat = replace(chat, reply_indexes=reply_indexes)
-            if windows := encode_held_out_windows(self._encoder, chat, segment):
+            try:
+                windows = encode_held_out_windows(self._encoder, chat, segment)
+            except EncoderStartError:
+                continue
+            if windows:
                 counts = np.array([len(window.target_positions) for window in windows])
                 example = windows[generator.choice(len(windows), p=counts / counts.sum())]
                 remaining_count -= len(example.token_ids)
@@ -165,7 +170,11 @@ class ClientDataset:
             return example if self._chat_file.read_line(chat_row) else None
         if (chat := self._chat_file.read_chat(chat_row)) is None:
             return None
-        examples = self._encoder.encode_windows(chat, int(segment["segment"]))
+        try:
+            examples = self._encoder.encode_windows(chat, int(segment["segment"]))
+        except EncoderStartError as error:  # example_count stays, so the next round draws the segment again.
+            self._encoder.skipped_replies.record_cause(str(error), chat.line_number)
+            return None
         segment["example_count"] = count = len(examples)
         if not examples:
             return None

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
+from fedlap.storage.scratch import require_temporary_space
 from fedlap.training.chats.formats import Chat
 from fedlap.training.encoding.chat_encoder import ChatEncoder
 from fedlap.training.encoding.compiled_template import (
@@ -23,6 +24,7 @@ _MISSING_JINJA = "needs Jinja, which only a client with the extra [train] runs"
 
 
 def _load_jinja_encoder(directory: Path, max_length: int) -> ChatEncoder:
+    require_temporary_space()
     from fedlap.training.pytorch.causal_model import load_encoder
 
     return load_encoder(directory, max_length)

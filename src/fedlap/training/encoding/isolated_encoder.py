@@ -25,6 +25,7 @@ from typing import Any
 import psutil
 
 from fedlap.client.trainer import CallCancelledError
+from fedlap.storage.scratch import require_temporary_space
 from fedlap.training.chats.files import SkippedReplies
 from fedlap.training.chats.formats import Chat
 from fedlap.training.encoding.chat_encoder import ChatEncoder
@@ -54,6 +55,10 @@ if sys.platform == "linux":
 sys.modules["torch"] = None
 runpy.run_module("{__name__}", run_name="__main__", alter_sys=True)
 """
+
+
+class EncoderStartError(Exception):
+    """The child process cannot start now. The chat is not the cause, so a later call may encode it."""
 
 
 class IsolatedEncoder:
@@ -137,6 +142,10 @@ class IsolatedEncoder:
         return [], [f"the tokenizer's process was killed {_MAX_ATTEMPT_COUNT} times, as for lack of memory"]
 
     def _start_process(self) -> None:
+        try:
+            require_temporary_space()  # For load_tokenizer.
+        except OSError as error:
+            raise EncoderStartError(f"the tokenizer's process cannot start: {error.strerror}") from error
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the encoder is closed")
