@@ -452,6 +452,8 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: `"lossMask": false` on a user's message dropped the chat](r6-new-false-flag-on-question.md)
 - [New: a learning private job was told that its updates held no measurable work](r6-new-false-warning-of-no-work.md)
 - [New: `eval --federated` ignored the job's `max_length`](r6-new-federated-eval-max-length.md)
+- [New: a full disk ended the JavaScript client](r6-new-full-disk-ends-javascript-client.md)
+- [New: a full temporary directory ended a client, broke PyTorch's import or dropped chats](r6-new-full-temporary-directory.md)
 - [New: a GGUF file with `tokenizer.ggml.eos_token_ids` was refused](r6-new-gguf-eos-token-ids.md)
 - [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
 - [new: another `--id-field` readmitted a device that `revoked.txt` did not list](r6-new-id-field-change.md)
