@@ -25,11 +25,10 @@ from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 WEAK_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf")
 STRICT_POLICY = replace(WEAK_POLICY, min_sum_size=3)
 JOB_IDS = ["first", "second", "third"]
-is_open = pytest.mark.xfail(strict=True, reason="a leader applies the settings of its own node.toml")
 
 
 def check_schedule(run_schedule, **fields):
-    assert not run_simulation(run_schedule, 0, Settings(train_seconds=2.0, **fields)).checker.violations
+    assert not run_simulation(run_schedule, 0, Settings(train_seconds=4.0, **fields)).checker.violations
 
 
 async def deploy_settings(cluster, hosts, **changes):
@@ -71,7 +70,6 @@ async def submit_cancelled_jobs(cluster, job_ids):
     return [job.job_id for job in (await cluster.run_as_operator(cluster.operator.list_jobs())).jobs]
 
 
-@is_open
 @pytest.mark.parametrize(("former", "current"), [(WEAK_POLICY, STRICT_POLICY), (STRICT_POLICY, WEAK_POLICY)])
 @pytest.mark.parametrize("is_rolled_back", [True, False], ids=["rolled_back", "missed_deployment"])
 def test_key_holder_with_a_former_policy_enforces_the_current_one(former, current, is_rolled_back):
@@ -122,10 +120,16 @@ def test_rolling_deployments_of_policies_pause_only_a_forbidden_job(step):
         with pytest.raises(InvalidInputError, match="5"):
             await cluster.start_job("refused")
 
-    check_schedule(run_schedule, is_masked=True, policy=STRICT_POLICY, rounds=200)
+    check_schedule(
+        run_schedule,
+        is_masked=True,
+        policy=STRICT_POLICY,
+        rounds=200,
+        aggregator_count=1,
+        coordinator_count=1,
+    )
 
 
-@is_open
 @pytest.mark.parametrize(("coordinator_count", "current_count"), [(3, 100), (3, None), (5, 100)])
 def test_coordinator_with_a_former_retained_job_count_deletes_no_job(coordinator_count, current_count):
     async def run_schedule(cluster):
@@ -145,7 +149,19 @@ def test_coordinator_with_a_former_retained_job_count_deletes_no_job(coordinator
     check_schedule(run_schedule, coordinator_count=coordinator_count)
 
 
-@is_open
+def test_leader_that_misses_a_deployment_while_it_runs_deletes_no_job():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        await deploy_settings(cluster, cluster.list_hosts("coordinator"), retained_job_count=1)
+        leader, *followers = list_leader_first(cluster, "coordinator")
+        await deploy_settings(cluster, followers, retained_job_count=100)
+        assert cluster.find_leader() is leader
+        assert await submit_cancelled_jobs(cluster, JOB_IDS) == JOB_IDS
+
+    check_schedule(run_schedule)
+
+
 def test_leader_expires_jobs_on_a_full_disk_once_a_majority_has_its_retained_job_count():
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -177,7 +193,6 @@ async def roll_back_distrust(cluster, node_id):
     return TokenIssuer(key.private).issue_token("viewer", "former")
 
 
-@is_open
 def test_status_names_a_replica_that_trusts_a_former_provider():
     node_id = "coordinator-2"
 

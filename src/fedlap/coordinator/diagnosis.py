@@ -14,6 +14,7 @@ from fedlap.coordinator.problems.job import (
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.problems.replicas import GRANT_FIX, find_clock_problems, find_replica_problems
 from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids
+from fedlap.coordinator.problems.settings import find_settings_notices
 from fedlap.coordinator.problems.sites import find_site_notices
 from fedlap.coordinator.problems.wording import WORDINGS
 from fedlap.protocol.errors import TokenRefusedError, UnavailableError
@@ -40,7 +41,7 @@ class ClusterReport(msgspec.Struct, frozen=True):
     key_holders: tuple[ReplicaReport, ...] = ()
     """As the leader reaches them."""
     notices: tuple[Problem, ...] = ()
-    """Findings for which no node is at fault: a job without progress, or a risky placement."""
+    """Findings that need not be a fault: a job without progress, a risky placement, unequal settings."""
     halted_job_ids: tuple[str, ...] = ()
     """The running jobs whose commits one of `problems` rules out."""
     excluded_ids: tuple[str, ...] = ()
@@ -93,6 +94,7 @@ def diagnose_cluster(
         sites |= report.replica.sites if report.replica else {}
     groups = (coordinators, key_holders) if id_prefix == "coordinator" else ((), coordinators)
     notices = list(find_site_notices(*([sites.get(item.node_id, "") for item in group] for group in groups)))
+    notices += [*find_settings_notices(coordinators), *find_settings_notices(key_holders)]
     halted_job_ids, jobs, node_problems = [], leader.jobs if leader else (), tuple(problems)
     for job in jobs:
         queued_count = sum(job.job_id in item.awaited_job_ids for item in jobs)

@@ -1,6 +1,7 @@
 """The coordinator process: a replica that also leads when it is elected."""
 
 import asyncio
+import functools
 import gc
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from fedlap.coordinator.api.deferred_entries import DeferredEntries
 from fedlap.coordinator.api.disk_space import DiskSpace
 from fedlap.coordinator.api.metrics import LeaderCollector
 from fedlap.coordinator.api.operator_api import OperatorApi
+from fedlap.coordinator.api.retention import Retention
 from fedlap.coordinator.clock import synchronise_clock
 from fedlap.coordinator.dashboard.overview import OverviewApi
 from fedlap.coordinator.dashboard.page_files import create_page_routes
@@ -33,6 +35,7 @@ from fedlap.protocol.log import Log
 from fedlap.protocol.node_messages import ENDED_JOB_PATH, REGISTER_PATH, JobView, Registration
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
 from fedlap.replication.service import Leadership, ReplicationService
+from fedlap.replication.shared_settings import SharedSettings
 from fedlap.replication.terms import RETRY_AFTER_SECONDS, Terms
 from fedlap.runtime.link_probe import create_probe_route
 from fedlap.runtime.node import NodeContext, open_node
@@ -47,6 +50,8 @@ from fedlap.transport.server import create_response, get_identity, read_message
 
 _LOST_INDEX_RETRY_SECONDS = 2.0
 _NO_AGGREGATOR_RETRY_SECONDS = 1.0
+# A later reply only postpones the expiry of jobs, so it must not delay the rounds.
+_TAKEOVER_QUERY_TIMEOUT_SECONDS = 0.5
 _YOUNG_OBJECT_THRESHOLD = 10_000
 
 
@@ -81,6 +86,7 @@ class Coordinator:
         self._space = DiskSpace(node, self._blobs, self._replication.leases)
         self._deferred_entries = DeferredEntries(node, self._space, self._terms.require_leader)
         self._key_holders = KeyHolderMonitor(node.key_holders, node.metrics)
+        self._retention = Retention(None)
         self._stop_holds = StopHolds()
         self._revocations = RevocationReceiver(
             node, is_recovering=lambda: self._replication.get_status().role == "recovering"
@@ -99,7 +105,12 @@ class Coordinator:
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
             *OperatorApi(
-                self._node, self._blobs, self._space, self._deferred_entries, self._terms.require_leader
+                self._node,
+                self._blobs,
+                self._space,
+                self._deferred_entries,
+                self._retention,
+                self._terms.require_leader,
             ).routes,
             create_cdn_route(self._terms.require_leader),
             web.post(CHECK_IN_PATH, self._redirect_check_in),
@@ -141,13 +152,25 @@ class Coordinator:
             raise
         state = await complete_job_records(state, self._blobs)
         store = StateStore(leadership, self._blobs, state, self._node.verifier.is_revoked)
-        job_count = self._node.config.retained_job_count
+        quorum, self._retention.job_count = self._replication.settings, None
+        apply_settings = functools.partial(self._apply_retention, store)
+        if self._node.config.retained_job_count is not None:
+            await quorum.apply_majority(apply_settings, _TAKEOVER_QUERY_TIMEOUT_SECONDS)
+        leader = Leader(self._node, leadership, store, self._blobs, self._registry, self._revocations)
+        await run_until_first_exit(leader.run(self._terms.set_leader), quorum.follow_majority(apply_settings))
+
+    async def _apply_retention(self, store: StateStore, settings: SharedSettings) -> None:
+        """Keep all jobs while the leader and the majority differ, because either may be outdated."""
+        own_count = self._node.config.retained_job_count
+        job_count = own_count if settings.retained_job_count == own_count else None
+        if job_count == self._retention.job_count:
+            return
+        self._retention.job_count = job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.
         if list_expired_ids(store.state, job_count) and await self._space.is_any_disk_full(store.state):
-            await store.update_state(lambda state: expire_jobs(state, job_count))
-        await Leader(self._node, leadership, store, self._blobs, self._registry, self._revocations).run(
-            self._terms.set_leader
-        )
+            await store.update_state(
+                lambda state: expire_jobs(state, job_count, self._retention.list_named_ids())
+            )
 
     async def _load_revocations(self) -> Log[str] | None:
         payload = self._replication.get_payload()

@@ -90,7 +90,7 @@ class Budgets:
     """`ledger` must have loaded the root of the states that the calls receive."""
 
     def __init__(self, blobs: BlobReader, ledger: LedgerReader, budget_start: date | None = None) -> None:
-        self._policy_budget_start = budget_start
+        self.policy_budget_start = budget_start
         self._blobs = blobs
         self._ledger = ledger
         self._rounds: dict[bytes, _LoadedRound] = {}
@@ -99,7 +99,7 @@ class Budgets:
     @property
     def budget_start(self) -> date | None:
         """The policy's comes from one machine's clock, and precedes the key holders' restart."""
-        return delay_budget_start(self._policy_budget_start, [self._ledger.entry_set.budget_start])
+        return delay_budget_start(self.policy_budget_start, [self._ledger.entry_set.budget_start])
 
     def list_jobs(self, state: KeyHolderState) -> tuple[RecordedJob, ...]:
         """Return every job that has a registered key or an entry in the ledger."""

@@ -44,7 +44,7 @@ from fedlap.protocol.errors import (
 from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.log import Log
-from fedlap.protocol.privacy import EnvelopeKey
+from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership
 from fedlap.replication.messages import Term
@@ -100,7 +100,7 @@ class KeyHolderLeader:
         self._verifier = verifier
         self._revocations = revocations
         self._identity_key = identity_key
-        self._policy = policy
+        self._policy = replace(policy, policy=self.store.policy)
         self._load_enrolments = load_enrolments
         self._lock = CallerCheckingLock(verifier)
         self._check_lock = asyncio.Lock()
@@ -158,6 +158,13 @@ class KeyHolderLeader:
             }
             while await self._cache.add_pending_masks(self.store.state):
                 pass
+
+    async def record_policy(self, policy: PrivacyPolicy) -> None:
+        """Enforce `policy` from now on, also in later terms."""
+        async with self._lock:
+            await self.store.record_policy(policy)
+            self._policy = replace(self._policy, policy=policy)
+            self._violations.clear()
 
     async def get_policy(self, request: None) -> api.PolicyReply:
         count = self._get_enrolments().count_valid_clients(time.time(), self._revocations.subject_count)

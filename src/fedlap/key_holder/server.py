@@ -43,6 +43,7 @@ from fedlap.protocol.revocation_messages import COPY_PATH, RETURN_PATH, REVOCATI
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.replication.leadership import Leadership, LeadershipLostError
 from fedlap.replication.service import ReplicationService
+from fedlap.replication.shared_settings import SharedSettings
 from fedlap.replication.terms import RETRY_AFTER_SECONDS, Terms
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.link_probe import create_sample_route
@@ -59,6 +60,7 @@ from fedlap.transport.server import create_response, get_identity, parse_index, 
 
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**20
 _MAX_LOAD_RETRY_SECONDS = 10.0
+_TAKEOVER_QUERY_TIMEOUT_SECONDS = 2.0
 # Equally starved key holders must not replace each other after every few rounds.
 _MIN_HANDOVER_INTERVAL_SECONDS = 3600.0
 
@@ -184,7 +186,15 @@ class KeyHolder:
             lambda: leadership.followers.get_confirmed_time(len(self._node.config.coordinators) // 2),
             leadership.terms if len(self._node.config.coordinators) > 1 else (),
         )
+
+        async def apply_settings(settings: SharedSettings) -> None:
+            if (policy := settings.key_holder_policy) and policy != leader.store.state.policy:
+                await leader.record_policy(policy)
+
         await self._load_state(leader, leadership)
+        quorum = self._replication.settings
+        if leader.store.state.policy != self._policy.policy:
+            await quorum.apply_majority(apply_settings, _TAKEOVER_QUERY_TIMEOUT_SECONDS)
         log = await self._revocations.load_log(leader.store.state.revocation_log)
         self._owner = KeyHolderRevocations(
             self._receiver, log, leadership, leader.record_revocations, leader.wait_for_changes
@@ -194,6 +204,7 @@ class KeyHolder:
         await run_until_first_exit(
             leader.run(),
             self._owner.run(),
+            quorum.follow_majority(apply_settings),
             self._hand_over_if_starved(leader, leadership),
             leadership.wait_until_lost(),
         )

@@ -19,7 +19,7 @@ from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
 from fedlap.protocol.ledger_messages import CostLimits, LedgerEntry, compute_entry_digest
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.periods import Periods
-from fedlap.protocol.privacy import EnvelopeKey
+from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 
 FORMAT_VERSION: Final = 4
 MAX_JOBS = 256
@@ -135,6 +135,8 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
     issuer_counts: IssuerCounts = IssuerCounts()
     released_enrolled_count: int | None = None
     """The clients that had ever been enrolled at the latest release."""
+    policy: PrivacyPolicy | None = None
+    """The latest that a majority's node.toml had. It overrides the leader's own."""
 
     @property
     def enrolments(self) -> EnrolledCount:

@@ -74,7 +74,10 @@ class KeyHolderStore:
         get_confirmed_time: Callable[[], float],
         terms: Sequence[Term],
     ) -> None:
-        """`terms` are those of the leader's record. They are empty if they cannot reveal a rollback."""
+        """`terms` are those of the leader's record. They are empty if they cannot reveal a rollback.
+
+        `policy` applies only while the record has none.
+        """
         self.state = self.durable_state = decode_state(leadership.payload)
         """`state` includes the staged changes. `durable_state` is on a majority."""
         self._staged_count = self._durable_count = 0
@@ -86,15 +89,14 @@ class KeyHolderStore:
         self._blobs = blobs
         self._cache = cache
         self._revocations = revocations
-        self._total_epsilon = policy.total_epsilon
-        self._permits_plain_jobs = policy.allow_plain_updates and policy.total_epsilon == math.inf
+        self.policy = self.state.policy or policy
         self._get_confirmed_time = get_confirmed_time
         self._terms = terms
         self._ledgers: dict[bytes, RoundLedger] = {}
         self._released_rounds: dict[bytes, ReleasedRound] = {}
         self.cost_ledger = CostLedger(blobs)
         """It follows `state`."""
-        self.budgets = Budgets(blobs, self.cost_ledger, policy.budget_start)
+        self.budgets = Budgets(blobs, self.cost_ledger, self.policy.budget_start)
 
     async def start_term(self) -> None:
         """Load the ledger's entries and the logs, and store an earlier format in the current one."""
@@ -111,7 +113,16 @@ class KeyHolderStore:
             await self.write_state(replace(state, format_version=FORMAT_VERSION, cost_ledger=root))
         await self.cost_ledger.load_root(self.state.cost_ledger)
         await self._log_audit_entries()
-        if self._permits_plain_jobs and PLAIN_UPDATES_DIGEST not in self.cost_ledger.entry_set.jobs:
+        await self._record_plain_jobs(self.policy)
+
+    async def record_policy(self, policy: PrivacyPolicy) -> None:
+        await self._record_plain_jobs(policy)
+        await self.write_state(replace(self.state, policy=policy))
+        self.policy, self.budgets.policy_budget_start = policy, policy.budget_start
+
+    async def _record_plain_jobs(self, policy: PrivacyPolicy) -> None:
+        permits_plain_jobs = policy.allow_plain_updates and policy.total_epsilon == math.inf
+        if permits_plain_jobs and PLAIN_UPDATES_DIGEST not in self.cost_ledger.entry_set.jobs:
             # This precedes every reply with the policy, so no coordinators' loss can hide a plain job.
             entry = RoundKey("", PLAIN_UPDATES_DIGEST, 0).create_entry("job", PLAIN_UPDATES_DIGEST)
             root = await self.cost_ledger.write_union(create_batch([(entry, {})]))
@@ -352,7 +363,7 @@ class KeyHolderStore:
             return dict.fromkeys(norm_factors, 0.0)
         max_costs = {
             guarantee.account: compute_max_cost(guarantee.epsilon, guarantee.delta),
-            None: compute_max_cost(guarantee.limit_total_epsilon(self._total_epsilon)),
+            None: compute_max_cost(guarantee.limit_total_epsilon(self.policy.total_epsilon)),
         }
         key = job.get_round_key(round_number)
         return await self.budgets.compute_charges(self.state, descriptor, key, norm_factors, max_costs)

@@ -378,6 +378,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Why the latest term of a key holder could not load its state, unless another has led since."""
     processor_shortage: str | None = None
     """Reported by the key holders' leader only, while it lacks processor time for the masks' sums."""
+    settings_digests: dict[str, str] = msgspec.field(default_factory=dict)
+    """By key in node.toml or credentials.toml, for the values that all replicas of the group must share."""
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import Histogram
 
 from fedlap.protocol.errors import ConflictError, NotFoundError, UnavailableError
@@ -20,6 +21,7 @@ from fedlap.replication.metrics import PREFIX, ReplicaCollector
 from fedlap.replication.network import HttpNetwork, serve_peers
 from fedlap.replication.participant import Participant
 from fedlap.replication.replica import Replica
+from fedlap.replication.shared_settings import SettingsQuorum
 from fedlap.replication.shutdown import prepare_stop
 from fedlap.replication.state_files import BLOB_DIRECTORY_NAME
 from fedlap.replication.storage.commit_file import CommitFile
@@ -51,7 +53,9 @@ class ReplicationService:
         self.blobs = ReplicaBlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
         # Key holders also trust tokens of the operator's nodes, which must never read their keys.
         readers = [config.role] if is_published is None else [config.role, "aggregator"]
+        self.settings = SettingsQuorum(node)
         self.routes = [
+            self.settings.route,
             web.post(REPLICA_PATH, self._handle_request, roles=[config.role]),
             web.post(HANDOVER_PATH, self._hand_over, roles=[config.role, "coordinator"]),
             web.get(NODE_BLOB_PATH, self._send_blob, roles=readers),
@@ -114,7 +118,7 @@ class ReplicationService:
         return self._replica.is_loaded
 
     def get_status(self) -> ReplicaStatus:
-        return self._participant.get_status()
+        return replace(self._participant.get_status(), settings_digests=self.settings.digests)
 
     def get_leader_url(self) -> str | None:
         leader_id = self._participant.get_leader_id()

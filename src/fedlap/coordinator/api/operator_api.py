@@ -59,11 +59,12 @@ class OperatorApi:
         blobs: LocalBlobs,
         space: DiskSpace,
         deferred_entries: DeferredEntries,
+        retention: Retention,
         require_leader: Callable[[], Leader],
     ) -> None:
         self._node = node
         self._require_leader = require_leader
-        self._retention = Retention(node.config.retained_job_count)
+        self._retention = retention
         self._aggregator_peers = node.config.aggregators
         self._signer = ExportSigner(node.credentials.manifest_key, space, deferred_entries)
         self._space = space

@@ -20,6 +20,7 @@ from fedlap.protocol.operator_messages import JobSubmission
 @dataclass
 class Retention:
     job_count: int | None
+    """The leader's retained_job_count, if a majority had it at the latest query. None keeps all jobs."""
     pending_submissions: list[JobSubmission] = field(default_factory=list)
     unreported_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)
     """By subject, the jobs that were deleted for its submission. The job or the refusal names them."""

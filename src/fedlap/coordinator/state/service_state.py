@@ -292,8 +292,10 @@ def add_job(
     return replace(state, jobs=(*kept_jobs, replace(job, expired_job_ids=job.expired_job_ids + expired_ids)))
 
 
-def expire_jobs(state: ServiceState, retained_job_count: int | None) -> ServiceState:
-    expired_ids = set(list_expired_ids(state, retained_job_count))
+def expire_jobs(
+    state: ServiceState, retained_job_count: int | None, named_ids: Collection[str]
+) -> ServiceState:
+    expired_ids = set(list_expired_ids(state, retained_job_count, named_ids))
     return replace(state, jobs=tuple(job for job in state.jobs if job.job_id not in expired_ids))
 
 
