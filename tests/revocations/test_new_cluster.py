@@ -102,3 +102,45 @@ async def test_a_single_key_holder_from_an_earlier_directory_regains_chunks_of_a
     replace_node(archive / "key-holders", "key-holder-1")
     async with run_nodes(archive, "coordinator-1", "key-holder-1"):
         await wait_until(is_refused, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restore fetches foreign chunks")
+async def test_an_empty_coordinator_from_an_earlier_directory_regains_chunks_of_a_later_authority(tmp_path):
+    provision_cluster(directory := tmp_path / "current", key_holder_count=0)
+    shutil.copytree(directory, archive := tmp_path / "archive")
+    for step in ("add", "activate"):
+        rotate_key(directory, "certificate", step)
+    chunk_directory = get_node_directory(directory, "aggregator-1") / "data/revocations"
+    async with run_nodes(directory, *NODE_IDS), open_operator_client(directory / "operator.toml") as operator:
+        await operator.add_revocation("subject:stolen")
+        await wait_until(lambda: has_stored_entry(chunk_directory, "subject:stolen"))
+
+    async def is_refused():
+        return await request_status(archive, "coordinator-1", "stolen") == 401
+
+    shutil.copytree(chunk_directory, get_node_directory(archive, "aggregator-1") / "data/revocations")
+    async with run_nodes(archive, *NODE_IDS):
+        await wait_until(is_refused, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejected chunk is deleted without a warning")
+async def test_a_coordinator_keeps_and_reports_a_copy_that_the_key_holder_rejects(tmp_path, caplog):
+    provision_cluster(tmp_path)
+    holders = tmp_path / "key-holders"
+    copy_directory = get_node_directory(tmp_path, "coordinator-1") / "data/key_holder_revocations"
+
+    async def add_revocation(entry):
+        async with OperatorClient(create_access_profile(holders, "operator", "program")) as client:
+            await client.add_revocation(entry)
+
+    async with run_nodes(tmp_path, "coordinator-1", "key-holder-1"):
+        await add_revocation("subject:stolen")
+    shutil.rmtree(get_node_directory(tmp_path, "key-holder-1") / "data")
+    replace_node(holders, "key-holder-1")
+    for step in ("add", "activate", "retire"):
+        rotate_key(holders, "certificate", step)
+    renew_credentials(tmp_path)
+    async with run_nodes(tmp_path, "coordinator-1", "key-holder-1"):
+        await add_revocation("subject:later")  # It returns after the coordinator has saved its copy.
+    assert has_stored_entry(copy_directory, "subject:stolen")
+    assert caplog.text.count("review and repeat them") == 1
