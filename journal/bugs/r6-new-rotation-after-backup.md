@@ -10,10 +10,13 @@ The thief of a former authority's key gains nothing, because that collection alr
 A second model tester found the same loss at a single key holder that was replaced from an earlier directory (`key_holder_loses_revocation_after_rotation`), where the coordinator then deleted its rejected copy.
 So every leader accepts, at any time, a chunk whose endorsements lead to a current authority.
 
+A third found two remainders. An empty coordinator never fetched the chunks that an aggregator holds as foreign (`empty_coordinator_ignores_endorsed_revocations`), so a leader now always does.
+A coordinator silently deleted a copy under a retired authority (`retired_authority_deletes_revocation_copy`). It now keeps it and logs a warning, as a leader does. Such a chunk still does not apply, because that authority may be stolen.
+
 **Rejected.** Accepting any chunk during the collection: one aggregator, or the disk of an unrelated cluster, could then revoke every user and node.
 
-**Tests.** `test_chunks_of_an_authority_that_was_added_after_the_backup_return`, after one and two rotations, `test_only_the_previous_authority_can_endorse_a_chunk_s_authority` and `test_a_single_key_holder_from_an_earlier_directory_regains_chunks_of_a_later_authority`. Both scripts pass, the first also with `--new-cluster`.
+**Tests.** `tests/revocations/test_new_cluster.py` has one for each case, and `test_only_the_previous_authority_can_endorse_a_chunk_s_authority` tries forgeries. The first three scripts pass, the first also with `--new-cluster`. The last still exits with 1: it expects the retired authority's chunk to apply, after a rotation that omits the documented restart after each step.
 
 **Not covered.** A rotation whose `add` ran under 0.5.0 has no endorsement. The upgrade's second backup names that authority.
 
-**Cost.** An optional field in `authority.toml`, `credentials.toml` and each chunk, with one signature per rotation.
+**Cost.** An optional field in `authority.toml`, `credentials.toml` and each chunk, with one signature per rotation. After a move to a new cluster, each leader fetches the former cluster's chunks once.

@@ -104,7 +104,6 @@ async def test_a_single_key_holder_from_an_earlier_directory_regains_chunks_of_a
         await wait_until(is_refused, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restore fetches foreign chunks")
 async def test_an_empty_coordinator_from_an_earlier_directory_regains_chunks_of_a_later_authority(tmp_path):
     provision_cluster(directory := tmp_path / "current", key_holder_count=0)
     shutil.copytree(directory, archive := tmp_path / "archive")
@@ -123,7 +122,6 @@ async def test_an_empty_coordinator_from_an_earlier_directory_regains_chunks_of_
         await wait_until(is_refused, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejected chunk is deleted without a warning")
 async def test_a_coordinator_keeps_and_reports_a_copy_that_the_key_holder_rejects(tmp_path, caplog):
     provision_cluster(tmp_path)
     holders = tmp_path / "key-holders"

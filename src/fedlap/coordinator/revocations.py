@@ -101,6 +101,7 @@ class ClusterRevocations(RevocationOwner):
         return list_fingerprints(credentials.authority_certificates + credentials.retired_certificates)
 
     def _is_collecting_from(self, node_id: str) -> bool:
+        """Return whether a restore awaits the chunks of `node_id`."""
         state = self._store.state
         is_open = state.awaited_aggregator_ids is not None or node_id in state.unread_list_aggregator_ids
         return is_open or self._is_uncollected(node_id)

@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from aiohttp import web
 
@@ -65,6 +65,8 @@ class _Session:
     """The number of the renewal that created `next_lease`."""
     acknowledged_version: int = 0
     acknowledged_renewal: int = 0
+    rejected_ids: set[str] = field(default_factory=set)
+    """The chunks that this node may not return."""
     task: asyncio.Task[None] | None = None
 
 
@@ -81,7 +83,6 @@ class RevocationOwner(abc.ABC):
         self._chunks: list[VerifiedChunk] = []
         self._version = self._renewal_count = 0
         self._obsolete_ids: set[str] = set()
-        self._rejected_ids: set[str] = set()
         self._sessions: dict[str, _Session] = {}
         self._start_time = time.monotonic()
         self._lock = asyncio.Lock()
@@ -106,10 +107,6 @@ class RevocationOwner(abc.ABC):
     def _may_return_chunk(self, chunk: VerifiedChunk, node_id: str) -> bool:
         """Return whether `node_id` may add `chunk` to the list. A retired authority may be stolen."""
         return chunk.is_endorsed_by(list_fingerprints(self._node.credentials.authority_certificates))
-
-    def _is_collecting_from(self, node_id: str) -> bool:
-        """Return whether a restore awaits the chunks of `node_id`."""
-        return False
 
     async def _record_collection(self, node_id: str, has_unread_files: bool) -> None:  # noqa: B027
         """The list has all entries that `node_id` can return now."""
@@ -302,10 +299,9 @@ class RevocationOwner(abc.ABC):
             if lease:
                 session.end_time, session.acknowledged_renewal = end_time, renewal
         self._answered.notify()
-        extra_ids = [key for key in status.chunk_ids if key not in chunks and key not in self._rejected_ids]
-        if self._is_collecting_from(node_id):
-            handled_ids = self._rejected_ids | self._obsolete_ids
-            extra_ids += [key for key in status.foreign_chunk_ids if key not in handled_ids]
+        extra_ids = [key for key in status.chunk_ids if key not in chunks and key not in session.rejected_ids]
+        handled_ids = session.rejected_ids | self._obsolete_ids
+        extra_ids += [key for key in status.foreign_chunk_ids if key not in handled_ids]
         # One chunk per update, so that a long collection interrupts no lease.
         if chunk_id := next((key for key in extra_ids if key not in self._obsolete_ids), None):
             chunk = self._receiver.store.chunks.get(chunk_id) or await fetch_chunk(
@@ -316,7 +312,7 @@ class RevocationOwner(abc.ABC):
                 self._obsolete_ids.add(chunk_id)
             except ForbiddenError as error:
                 logger.warning("only %s has some revocations; review and repeat them: %s", node_id, error)
-                self._rejected_ids.add(chunk_id)
+                session.rejected_ids.add(chunk_id)
         else:
             await self._record_collection(node_id, status.has_unread_files)
         return bool(extra_ids) or not is_current
