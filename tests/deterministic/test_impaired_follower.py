@@ -1,0 +1,89 @@
+"""One follower answers heartbeats but cannot store a record, and another replica restarts."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+
+from fedlap.protocol.errors import UnavailableError
+from tests.deterministic import faults
+from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
+
+PERIOD_SECONDS = 15.0
+
+
+def cut_outgoing_to_peers(cluster, host):
+    return faults.cut(cluster, [host], cluster.list_hosts("coordinator"))
+
+
+@contextlib.asynccontextmanager
+async def fail_downloads(cluster, host):
+    """Short requests still succeed, so only the lag of `host` shows the fault."""
+    network = cluster.replicas[host]._network
+    with mock.patch.object(network, "download_blob", side_effect=UnavailableError("the download stalled")):
+        yield
+
+
+async def start_job(cluster, role):
+    """Return the leader of `role` and its followers, between two commits."""
+    await cluster.start()
+    await wait_for_versions(cluster, 2)
+    leader = cluster.find_leader(role)
+    return leader, [host for host in cluster.list_hosts(role) if host is not leader]
+
+
+async def wait_for_versions(cluster, version_count):
+    version = cluster.checker.get_announced_version(JOB_ID) + version_count
+    await cluster.wait_for_version(version, (version_count + 3) * PERIOD_SECONDS)
+    await asyncio.sleep(1.0)
+
+
+def run_restart(fault, missed_version_count, restart=faults.stop, role="coordinator"):
+    """Return the violations of a restart of the healthy follower, which lasts for more than one round."""
+
+    async def run_schedule(cluster):
+        _, (impaired, healthy) = await start_job(cluster, role)
+        async with fault(cluster, impaired):
+            await wait_for_versions(cluster, missed_version_count)
+            await asyncio.sleep(3.0)
+            async with restart(cluster, healthy):
+                await asyncio.sleep(1.5 * PERIOD_SECONDS)
+            await wait_for_versions(cluster, 2)
+
+    settings = Settings(is_masked=role == "key-holder", rounds=100, train_seconds=PERIOD_SECONDS)
+    return run_simulation(run_schedule, 0, settings).checker.violations
+
+
+@pytest.mark.parametrize(
+    ("fault", "missed_version_count", "restart", "role"),
+    [
+        (faults.hang_fsync, 2, faults.stop, "coordinator"),
+        (faults.hang_fsync, 0, faults.kill, "coordinator"),
+        (faults.hang_fsync, 2, faults.stop, "key-holder"),
+        (cut_outgoing_to_peers, 0, faults.stop, "coordinator"),
+        (fail_downloads, 2, faults.kill, "coordinator"),
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="the leader excludes the healthy follower")
+def test_commits_resume_after_the_healthy_follower_restarts(fault, missed_version_count, restart, role):
+    assert not run_restart(fault, missed_version_count, restart, role)
+
+
+@pytest.mark.parametrize(
+    "fault", [faults.hang_fsync, faults.fail_fsync, fail_downloads, faults.cut_incoming_from_peers]
+)
+@pytest.mark.xfail(strict=True, reason="status counts the impaired follower")
+def test_status_shows_that_only_the_impaired_follower_can_restart_safely(fault):
+    async def run_schedule(cluster):
+        leader, (impaired, healthy) = await start_job(cluster, "coordinator")
+        async with fault(cluster, impaired):
+            await asyncio.sleep(PERIOD_SECONDS + 12.0)
+            report = await cluster.diagnose()
+            assert set(report.unsafe_restart_ids) == {leader.name, healthy.name} and not report.excluded_ids
+            assert impaired.name in {problem.node_id for problem in report.problems}
+        await wait_for_versions(cluster, 2)
+        assert not (await cluster.diagnose()).unsafe_restart_ids
+
+    settings = Settings(rounds=100, train_seconds=PERIOD_SECONDS)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
