@@ -27,6 +27,7 @@ Every step down reaches one of any two members, and a later exclusion needs both
 
 Excluding a replica that is only cut off costs availability if a member then dies. Excluding one whose process has stopped costs almost nothing, since it needs every member
 for its own recovery. So silence waits 30 s, and a refused connection 2 s. A first plan with one timeout would have left a crash unprotected for seven rounds of 4 s.
+No replica is excluded while a member that the majority needs [cannot store a record](bugs/r6-new-exclusion-beside-hung-follower.md).
 
 ## What the simulation found
 

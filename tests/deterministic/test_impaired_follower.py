@@ -7,8 +7,10 @@ from unittest import mock
 import pytest
 
 from fedlap.protocol.errors import UnavailableError
+from fedlap.replication import exclusion
 from tests.deterministic import faults
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
+from tests.replication.simulation.mutations import Mutation, apply_mutation
 
 PERIOD_SECONDS = 15.0
 
@@ -39,15 +41,17 @@ async def wait_for_versions(cluster, version_count):
     await asyncio.sleep(1.0)
 
 
-def run_restart(fault, missed_version_count, restart=faults.stop, role="coordinator"):
-    """Return the violations of a restart of the healthy follower, which lasts for more than one round."""
+def run_restart(
+    fault, missed_version_count, restart=faults.stop, role="coordinator", is_leader_restarted=False
+):
+    """Return the violations of a restart of a healthy replica, which lasts for more than one round."""
 
     async def run_schedule(cluster):
-        _, (impaired, healthy) = await start_job(cluster, role)
+        leader, (impaired, healthy) = await start_job(cluster, role)
         async with fault(cluster, impaired):
             await wait_for_versions(cluster, missed_version_count)
             await asyncio.sleep(3.0)
-            async with restart(cluster, healthy):
+            async with restart(cluster, leader if is_leader_restarted else healthy):
                 await asyncio.sleep(1.5 * PERIOD_SECONDS)
             await wait_for_versions(cluster, 2)
 
@@ -65,15 +69,32 @@ def run_restart(fault, missed_version_count, restart=faults.stop, role="coordina
         (fail_downloads, 2, faults.kill, "coordinator"),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="the leader excludes the healthy follower")
 def test_commits_resume_after_the_healthy_follower_restarts(fault, missed_version_count, restart, role):
     assert not run_restart(fault, missed_version_count, restart, role)
+
+
+@pytest.mark.parametrize("restart", [faults.stop, faults.kill])
+def test_commits_resume_after_the_leader_restarts_beside_a_follower_that_cannot_connect(restart):
+    assert not run_restart(cut_outgoing_to_peers, 0, restart, is_leader_restarted=True)
+
+
+@pytest.mark.parametrize(
+    ("condition", "fault", "missed_version_count"),
+    [
+        ("disk_stall_seconds <= MAX_STALL_SECONDS", faults.hang_fsync, 0),
+        ("is_connected\n", cut_outgoing_to_peers, 0),
+        ("lag_seconds <= MAX_LAG_SECONDS", fail_downloads, 2),
+    ],
+)
+def test_commits_halt_without_each_condition(condition, fault, missed_version_count):
+    with apply_mutation(Mutation(exclusion, "can_store_record", condition, "True\n")):
+        violations = run_restart(fault, missed_version_count, faults.kill)
+    assert [kind for kind, _ in violations] == ["progress"]
 
 
 @pytest.mark.parametrize(
     "fault", [faults.hang_fsync, faults.fail_fsync, fail_downloads, faults.cut_incoming_from_peers]
 )
-@pytest.mark.xfail(strict=True, reason="status counts the impaired follower")
 def test_status_shows_that_only_the_impaired_follower_can_restart_safely(fault):
     async def run_schedule(cluster):
         leader, (impaired, healthy) = await start_job(cluster, "coordinator")

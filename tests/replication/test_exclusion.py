@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from fedlap.replication.messages import Query
 from fedlap.replication.quorum import open_broadcaster
 from tests.replication.simulation.cluster import Cluster, Conditions
 from tests.replication.simulation.environment import DiskImage
@@ -175,6 +176,38 @@ def test_stop_in_a_healthy_group_is_immediate_and_excludes_no_replica(stopped_co
         return cluster.event_counts["exclusion_stage_1"]
 
     assert run_in_virtual_time(run_schedule()) == 0
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_exclusion_completes_under_continuous_commits_beside_a_lagging_follower(monkeypatch, replica_count):
+    async def run_schedule():
+        cluster, leader, (dead, lagging, *followers) = await start_cluster(replica_count)
+        monkeypatch.setattr(cluster.random, "expovariate", lambda rate: 0.001)  # No pause between appends.
+        lagging.record_write_delay_seconds = 0.3
+        await asyncio.sleep(3.0)
+        assert lagging.image.record.position < cluster.committed_position
+        dead.process.kill()
+        members = [leader, lagging, *followers]
+        assert await wait_until(lambda: all(get_stage(machine) == 2 for machine in members), 5.0)
+        cluster.stop_machines()
+        return cluster.violations
+
+    assert not run_in_virtual_time(run_schedule())
+
+
+def test_earlier_failed_download_does_not_prevent_an_exclusion_in_an_idle_cluster(monkeypatch):
+    async def run_schedule():
+        cluster, leader, (dead, member) = await start_cluster(3)
+        monkeypatch.setattr(cluster.random, "expovariate", lambda rate: 3600.0)  # No further append.
+        await asyncio.sleep(5.0)
+        member.participant.replica.fetcher.failed_peer_ids.add(leader.membership.own_id)
+        dead.process.kill()
+        assert await wait_until(lambda: get_stage(leader) == get_stage(member) == 2, 3.0)
+        assert (await member.participant.replica.handle_request(Query())).cannot_download
+        cluster.stop_machines()
+        return cluster.violations
+
+    assert not run_in_virtual_time(run_schedule())
 
 
 async def exclude_follower():

@@ -12,6 +12,21 @@ from fedlap.replication.environment import Membership
 from fedlap.replication.messages import EMPTY_RECORD, Exclusion, Record, ReplicaState
 
 FINAL_STAGE = 2
+MAX_STALL_SECONDS = 2.0
+MAX_LAG_SECONDS = 10.0
+"""A follower may be deferred for most of this while a majority copies a large commit."""
+
+
+def can_store_record(
+    *, is_connected: bool, has_disk_error: bool, disk_stall_seconds: float, lag_seconds: float
+) -> bool:
+    """Return whether a majority may depend on a recovered replica for the next record."""
+    return (
+        is_connected
+        and not has_disk_error
+        and disk_stall_seconds <= MAX_STALL_SECONDS
+        and lag_seconds <= MAX_LAG_SECONDS
+    )
 
 
 def choose_exclusion(membership: Membership, absent_ids: Collection[str]) -> Exclusion:
@@ -31,20 +46,26 @@ def plan_next_stage(
     working_ids: Collection[str],
     absent_ids: Collection[str],
     current_ids: Collection[str],
+    storing_ids: Collection[str],
 ) -> Exclusion:
     """Return the exclusion that may follow the committed `current`.
 
     A peer can be in neither `working_ids` nor `absent_ids`. `current_ids` have stored this leader's record
-    with `current`. The excluded replicas change only through stage 0.
+    with `current`. The excluded replicas change only through stage 0. The stage rises only if the members
+    among `storing_ids` complete a majority: the leader cannot readmit a replica while a write waits.
     """
     expected_ids = choose_exclusion(membership, absent_ids).node_ids
     node_ids = current.node_ids or expected_ids
     member_ids = set(membership.peer_ids).difference(node_ids)
-    if not node_ids or len(member_ids.intersection(working_ids)) + 1 < membership.majority_count:
+
+    def has_majority(peer_ids: Collection[str]) -> bool:
+        return len(member_ids.intersection(peer_ids)) + 1 >= membership.majority_count
+
+    if not node_ids or not has_majority(working_ids):
         return current
     if any(node_id in working_ids for node_id in node_ids) or set(expected_ids) > set(node_ids):
         stage = current.stage - 1
-    elif not member_ids.issubset(working_ids):
+    elif not member_ids.issubset(working_ids) or not has_majority(storing_ids):
         return current
     elif count_spare_members(membership, current) == 0 or member_ids.issubset(current_ids):
         stage = min(current.stage + 1, FINAL_STAGE)

@@ -14,7 +14,7 @@ from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.operator_messages import Resignation
 from fedlap.replication.environment import MIN_DISTANT_SECONDS, PeerStoppedError
-from fedlap.replication.exclusion import plan_next_stage
+from fedlap.replication.exclusion import can_store_record, plan_next_stage
 from fedlap.replication.followers import FollowerWatch
 from fedlap.replication.lineage import append_term
 from fedlap.replication.messages import (
@@ -309,7 +309,20 @@ class Leadership:
             for peer_id, reply in self._heartbeat_replies.items()
             if (self.epoch, self._stage_index) <= reply.position <= self._record.position
         ]
-        return plan_next_stage(membership, self._record.exclusion, working_ids, absent_ids, current_ids)
+        lags = self.followers.measure_lags()
+        storing_ids = [
+            peer_id
+            for peer_id, reply in self._heartbeat_replies.items()
+            if can_store_record(
+                is_connected=not reply.has_failed_link_probe,
+                has_disk_error=reply.has_disk_error,
+                disk_stall_seconds=reply.disk_stall_seconds,
+                lag_seconds=lags.get(peer_id, 0.0),
+            )
+        ]
+        return plan_next_stage(
+            membership, self._record.exclusion, working_ids, absent_ids, current_ids, storing_ids
+        )
 
     @asynccontextmanager
     async def _end_epoch_on_failure(self, record: Record) -> AsyncIterator[None]:

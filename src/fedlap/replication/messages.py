@@ -214,3 +214,5 @@ class ReplicaState(Message, frozen=True):
     padding: str = ""
     reachable_ids: tuple[str, ...] = ()
     """Those of the Query's `probed_ids` that are recovered, and have answered a Query with `padding`."""
+    has_failed_link_probe: bool = False
+    """The latest periodic request to any leader failed. `cannot_download` lasts until the next download."""

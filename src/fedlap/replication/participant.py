@@ -166,6 +166,8 @@ class Participant:
                 replica.network, leader_id, Query(), timeout_seconds
             )
             replica.unreachable_epoch = epoch if has_failed else None
+            if leader_id is not None and epoch == replica.leader_epoch:
+                replica.has_failed_link_probe = has_failed
 
     async def _keep_connections(self, peer_id: str) -> None:
         """A new connection takes three round trips, and an election uses several at once."""

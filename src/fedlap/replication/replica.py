@@ -97,6 +97,8 @@ class Replica:
         """The replica that the latest leader named when it resigned."""
         self.unreachable_epoch: int | None = None
         """The epoch whose leader did not answer this replica's latest request."""
+        self.has_failed_link_probe = False
+        """The latest request to a leader failed. A new leader may exclude a peer before the next one ends."""
         self.stop_notice_time = -math.inf
         """The loop's time at which a replica last said that it is about to stop."""
         self.absence_report: tuple[dict[str, int], float] = {}, 0.0
@@ -261,6 +263,7 @@ class Replica:
             is_commit_saved=self.saved_commit is self.record,
             padding=padding,
             reachable_ids=reachable_ids,
+            has_failed_link_probe=self.has_failed_link_probe,
         )
 
     async def _probe_peers(self, peer_ids: Collection[str]) -> tuple[str, ...]:

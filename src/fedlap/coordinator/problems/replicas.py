@@ -3,7 +3,12 @@
 from collections.abc import Iterator, Sequence
 
 from fedlap.coordinator.problems.problem import Problem
-from fedlap.coordinator.problems.restarts import list_excluded_ids, list_unsafe_restart_ids, list_voters
+from fedlap.coordinator.problems.restarts import (
+    find_leader_status,
+    list_excluded_ids,
+    list_unsafe_restart_ids,
+    list_voters,
+)
 from fedlap.coordinator.problems.wording import Wording
 from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.errors import UNKNOWN_REVOCATIONS_TEXT
@@ -15,10 +20,8 @@ from fedlap.protocol.operator_messages import (
     ReplicaStatus,
 )
 from fedlap.protocol.wording import format_count
+from fedlap.replication.exclusion import MAX_LAG_SECONDS, MAX_STALL_SECONDS
 
-_MIN_REPORTED_STALL_SECONDS = 2.0
-# A follower may be deferred for most of this while a majority copies a large commit.
-_MIN_REPORTED_LAG_SECONDS = 10.0
 _CERTIFICATE_ERROR = "CERTIFICATE_VERIFY_FAILED"
 """OpenSSL's reason code."""
 GRANT_FIX = (
@@ -165,7 +168,7 @@ def _find_progress_problems(
 ) -> Iterator[Problem]:
     """The problems of a replica that answers the operator, but cannot do its work."""
     node_id = replica.node_id
-    if replica.disk_stall_seconds > _MIN_REPORTED_STALL_SECONDS:
+    if replica.disk_stall_seconds > MAX_STALL_SECONDS:
         message = f"A write to the disk of {node_id} has hung for {replica.disk_stall_seconds:.0f} s."
         yield Problem("disk_stalled", node_id, message, _RESIGNATION_FIXES["disk_stalled"])
     elif replica.disk_error:
@@ -180,7 +183,7 @@ def _find_progress_problems(
     elif (cause := replica.resignation) is not None:
         message = f"{node_id} gave up the leadership {cause.age_seconds:.0f} s ago, because {cause.message}."
         yield Problem(cause.code, node_id, message, _RESIGNATION_FIXES[cause.code])
-    leader = max(replicas, key=lambda each: (each.role == "leader", each.promised_epoch))
+    leader = find_leader_status(replicas)
     if replica.role == "follower" and node_id in leader.silent_peer_ids:
         yield Problem(
             "replica_cut_off",
@@ -189,7 +192,7 @@ def _find_progress_problems(
             f"{_RESIGNATION_FIXES['unreachable_from_followers']} If its address has changed, deploy the "
             f"other {wording.noun}s' directories and restart them. If its token is revoked, replace it.",
         )
-    elif (seconds := leader.peer_lag_seconds.get(node_id, 0.0)) > _MIN_REPORTED_LAG_SECONDS and not (
+    elif (seconds := leader.peer_lag_seconds.get(node_id, 0.0)) > MAX_LAG_SECONDS and not (
         replica.disk_error or replica.role == "recovering"
     ):
         yield Problem(

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from fedlap.protocol.operator_messages import ReplicaReport, ReplicaStatus
+from fedlap.replication.exclusion import can_store_record
 
 
 def list_excluded_ids(reports: Sequence[ReplicaReport]) -> tuple[str, ...]:
@@ -25,18 +26,40 @@ def list_voters(reports: Sequence[ReplicaReport]) -> list[ReplicaStatus]:
     ]
 
 
+def find_leader_status(replicas: Sequence[ReplicaStatus]) -> ReplicaStatus:
+    """Return the latest leader's status, or one without reports on peers if no replica leads."""
+    return max(replicas, key=lambda each: (each.role == "leader", each.promised_epoch))
+
+
 def list_unsafe_restart_ids(reports: Sequence[ReplicaReport]) -> tuple[str, ...]:
-    """Return the voters that, after a crash, would wait for a replica which is not a voter now.
+    """Return the voters whose crash would make the group wait for a replica that cannot store a record now.
 
     Return all voters if one lacks an index blob: the last copy may be in memory, and an empty disk needs it.
     Likewise if only an unreachable replica may have a blob, because a recovery can wait for its answer.
     """
     voters = list_voters(reports)
-    majority_count = len(reports) // 2 + 1
-    is_safe = (
-        len(voters) == len(reports)
+    lacks_required_blob = any(voter.has_missing_index or voter.possible_holder_ids for voter in voters)
+    if not voters or lacks_required_blob or not _tolerates_restart(voters, len(reports)):
+        return tuple(voter.node_id for voter in voters)
+    leader = find_leader_status(voters)
+    storing_voters = [
+        voter
+        for voter in voters
+        if can_store_record(
+            is_connected=voter.node_id not in leader.silent_peer_ids,
+            has_disk_error=bool(voter.disk_error),
+            disk_stall_seconds=voter.disk_stall_seconds,
+            lag_seconds=leader.peer_lag_seconds.get(voter.node_id, 0.0),
+        )
+    ]
+    is_safe = _tolerates_restart(storing_voters, len(reports))
+    return () if is_safe else tuple(voter.node_id for voter in storing_voters)
+
+
+def _tolerates_restart(voters: Sequence[ReplicaStatus], replica_count: int) -> bool:
+    majority_count = replica_count // 2 + 1
+    return (
+        len(voters) == replica_count
         or len(voters) > majority_count
         or (len(voters) == majority_count and all(voter.is_exclusion_complete for voter in voters))
     )
-    lacks_required_blob = any(voter.has_missing_index or voter.possible_holder_ids for voter in voters)
-    return () if is_safe and not lacks_required_blob else tuple(voter.node_id for voter in voters)

@@ -1,0 +1,23 @@
+# New: with one follower's disk hung, a restart of the other halted commits
+
+**Found by** a model tester (`hung_follower_and_restart_halt_commits`). One follower's disk hung, or its connections to its peers were dropped, and status said `Restart: safe`.
+The other follower restarted between two commits, and stayed `recovering, excluded` until the first was repaired.
+
+**Cause.** The leader counted every follower that answered heartbeats without a disk error, and so excluded the restarting one. That record, or the next version, waited for the
+impaired follower with the write lock held, which a readmission needs too. Status counted that follower as a voter, and also one that the leader could not reach.
+
+**Fix.** Both use `can_store_record`: the replica is connected, has no disk error, no write that has hung for over 2 s, and no lag of over 10 s. Status already reported a problem at those limits.
+An exclusion rises a stage only if such members complete a majority. Steps down and the rules for recovery are unchanged, so the leader only omits writes that [were safe](../replica-exclusion.md#why-it-is-safe).
+
+| Rejected | Reason |
+|---|---|
+| Requiring the leader's current record | Heartbeat replies trail continuous commits, and a hung disk in an idle cluster has that record |
+| `cannot_download` as the sign of a lost connection | It lasts until the next download, so an idle cluster would exclude no replica. The new `has_failed_link_probe` follows the periodic probe |
+| A probe result that counts only in its epoch | After a stop of the leader, its successor excluded it before the first probe had failed |
+| The same condition for a step down | The step from 1 to 0 counts the returned replica, and needs no impaired member |
+
+**Tests.** `tests/deterministic/test_impaired_follower.py` has the restarts, the status, and a halt for each of three omitted conditions. `tests/replication/test_exclusion.py` checks that an exclusion still completes
+under continuous commits beside a lagging follower, and in an idle cluster after a failed download. The script passes, also with `--kill`, `--key-holder` and `--cut`.
+
+**Cost.** While a needed member is impaired, a dead replica is not excluded, and status calls no restart safe. A failed probe can delay an exclusion until the next one, about 1 s later.
+A fault that has not reached those limits when the exclusion starts still halts commits, as the fault model's second case does. Status shows a follower's dropped connections only through its lag.
