@@ -456,6 +456,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a full temporary directory ended a client, broke PyTorch's import or dropped chats](r6-new-full-temporary-directory.md)
 - [New: a GGUF file with `tokenizer.ggml.eos_token_ids` was refused](r6-new-gguf-eos-token-ids.md)
 - [An aggregator with a hung disk kept getting uploads](r6-new-hung-disk-gets-uploads.md)
+- [New: with one follower's disk hung, a restart of the other halted commits](r6-new-exclusion-beside-hung-follower.md)
 - [new: another `--id-field` readmitted a device that `revoked.txt` did not list](r6-new-id-field-change.md)
 - [New: a partition in partial_faults.toml never fired](r6-new-inert-partition.md)
 - [New: the gain's 95% interval was too narrow for a few clients with uneven chats](r6-new-interval-of-uneven-chats.md)
