@@ -187,6 +187,27 @@ def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over(round_trip_s
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unanswered jumbo frame passes")
+def test_leader_stays_if_no_coordinator_s_jumbo_frames_reach_a_key_holder():
+    """With this round trip, only the leader's timeout suffices for a verdict, and a follower's does not."""
+
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        epoch, senders = get_epoch(cluster, "coordinator"), cluster.list_hosts("coordinator")
+        holders = cluster.list_hosts("key-holder")
+        cluster.network.get_round_trip_seconds = lambda *hosts: (
+            0.01 * (any(host in senders for host in hosts) and any(host in holders for host in hosts))
+        )
+        async with faults.drop_large_packets(cluster, senders, holders, 4000):
+            await asyncio.sleep(60)
+            assert get_epoch(cluster, "coordinator") == epoch
+        await cluster.finish_job()
+
+    settings = dataclasses.replace(SETTINGS, client_count=24, clients_per_round=24)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few small replies fit the stall timeout")
 def test_distant_key_holder_leader_that_receives_no_large_packets_hands_over():
     async def run_schedule(cluster):
