@@ -187,7 +187,6 @@ def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over(round_trip_s
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unanswered jumbo frame passes")
 def test_leader_stays_if_no_coordinator_s_jumbo_frames_reach_a_key_holder():
     """With this round trip, only the leader's timeout suffices for a verdict, and a follower's does not."""
 

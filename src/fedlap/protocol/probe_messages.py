@@ -38,6 +38,8 @@ class LinkResult(Message, frozen=True):
     seconds: float
     """Of the sample, but at least the timeout if the first padded request after it had no reply."""
     error: str | None = None
+    lacks_jumbo_reply: bool = False
+    """Only the largest padded request had no reply. Without `error`, the link may just be slow."""
 
 
 class ProbeReply(Message, frozen=True):

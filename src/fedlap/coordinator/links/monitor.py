@@ -281,7 +281,7 @@ class LinkMonitor:
         majority_count = holder_count // 2 + 1
         failed_count = sum(source_id == LEADER_ID for source_id, _ in probe.failed_links)
         if holder_count - failed_count < majority_count and (
-            follower := await self._prober.find_better_follower(own_request, majority_count)
+            follower := await self._prober.find_better_follower(own_request, probe, majority_count)
         ):
             follower_id, follower_seconds = follower
             message = f"it reached no majority of the key holders, unlike {follower_id}"
@@ -299,7 +299,7 @@ class LinkMonitor:
         probe = await self._prober.probe_links(own_request, requests, urls)
         if not probe.has_leader_failed():
             return probe
-        if follower := await self._prober.find_better_follower(own_request):
+        if follower := await self._prober.find_better_follower(own_request, probe):
             follower_id, follower_seconds = follower
             cause = self._explain_resignation(own_request, follower_id)
             timeout_seconds = self._leadership.extend_link_timeout(

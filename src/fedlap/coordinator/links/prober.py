@@ -65,7 +65,7 @@ class Prober:
         return Probe(results, own_request.timeout_seconds, find_loaded_ids(transferred_bytes))
 
     async def find_better_follower(
-        self, failed_request: ProbeRequest, min_link_count: int = 1
+        self, failed_request: ProbeRequest, probe: Probe, min_link_count: int = 1
     ) -> tuple[str, float] | None:
         """Return the follower that passes `min_link_count` links fastest, and its duration in seconds."""
         request = replace(
@@ -78,7 +78,7 @@ class Prober:
                 durations = sorted(
                     item.seconds
                     for item in reply.results.values()
-                    if item.error is None and item.seconds < request.timeout_seconds
+                    if probe.has_passed(item) and item.seconds < request.timeout_seconds
                 )
                 if len(durations) >= min_link_count:
                     return peer_id, durations[min_link_count - 1]

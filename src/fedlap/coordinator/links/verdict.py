@@ -76,11 +76,16 @@ class Probe:
             for link, item in results.items()
             if item.error is not None and loaded_ids.isdisjoint(link)
         }
+        self._has_jumbo_failure = any(results[link].lacks_jumbo_reply for link in self.failed_links)
         self.healthy_links = {
             link
             for link, item in results.items()
-            if item.error is None and item.seconds < _HEALTHY_TIMEOUT_SHARE * timeout_seconds
+            if self.has_passed(item) and item.seconds < _HEALTHY_TIMEOUT_SHARE * timeout_seconds
         }
+
+    def has_passed(self, result: LinkResult) -> bool:
+        """A link is better than one that drops jumbo frames only if it has delivered one."""
+        return result.error is None and not (self._has_jumbo_failure and result.lacks_jumbo_reply)
 
     def has_leader_failed(self) -> bool:
         """Return whether every link of the leader failed. It is at fault if a follower's links work."""
