@@ -207,6 +207,22 @@ def test_leader_stays_if_no_coordinator_s_jumbo_frames_reach_a_key_holder():
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader discards a probe that it failed")
+def test_unreachable_key_holder_leader_hands_over_beside_a_path_mtu_that_no_round_exceeds():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        senders, holders = cluster.list_hosts("coordinator"), cluster.list_hosts("key-holder")
+        async with (
+            faults.drop_large_packets(cluster, senders, holders, 8500),
+            faults.cut(cluster, senders, [cluster.find_leader("key-holder")]),
+        ):
+            await cluster.wait_for_version(4, 60)
+        await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few small replies fit the stall timeout")
 def test_distant_key_holder_leader_that_receives_no_large_packets_hands_over():
     async def run_schedule(cluster):
