@@ -207,7 +207,6 @@ def test_leader_stays_if_no_coordinator_s_jumbo_frames_reach_a_key_holder():
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader discards a probe that it failed")
 def test_unreachable_key_holder_leader_hands_over_beside_a_path_mtu_that_no_round_exceeds():
     async def run_schedule(cluster):
         await cluster.start()

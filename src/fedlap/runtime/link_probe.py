@@ -103,13 +103,13 @@ async def _measure_link(http: HttpClient, url: str, request: api.ProbeRequest) -
     async def wait_for_timeout() -> api.LinkResult:
         for _ in range(_TIMEOUT_TICK_COUNT):
             await asyncio.sleep(timeout_seconds / _TIMEOUT_TICK_COUNT)
-        error, is_jumbo = None, padding_bytes > _PADDING_SIZES_BYTES[0]
+        error = None
         if sample_seconds is None:
             error = f"no complete reply within {timeout_seconds:.1f} s"
         elif small_reply_count * _PADDING_BYTES_PER_SMALL_REPLY >= padding_bytes:
             error = f"only small packets arrived within {timeout_seconds:.1f} s; check the path MTU"
-        elif is_jumbo:
-            return api.LinkResult(sample_seconds, lacks_jumbo_reply=True)
-        return api.LinkResult(max(time.monotonic() - start_time, timeout_seconds), error, is_jumbo)
+        if sample_seconds is not None and padding_bytes > _PADDING_SIZES_BYTES[0]:
+            return api.LinkResult(sample_seconds, error, lacks_jumbo_reply=True)
+        return api.LinkResult(max(time.monotonic() - start_time, timeout_seconds), error)
 
     return await run_until_first_exit(fetch_samples(), wait_for_timeout())
