@@ -166,6 +166,16 @@ def test_status_with_a_lost_blob_advises_a_replacement_only_for_a_lost_machine_o
     assert fixes["blob_lost"].endswith("Replace no disk meanwhile, unless it or its machine is lost.")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a fetch finds a lost blob")
+def test_recovering_replicas_advise_a_replacement_only_for_a_lost_machine_or_disk():
+    statuses = [
+        create_status(number, "recovering", awaited=("coordinator-3",), missing_blob_count=1)
+        for number in (1, 2)
+    ]
+    fixes = [item.fix for item in diagnose_statuses(*statuses, UNREACHABLE).problems if "replace" in item.fix]
+    assert fixes and all("its machine or disk is lost" in fix for fix in fixes)
+
+
 def test_aggregator_problems_are_reported():
     aggregators = [create_health(1, is_live=False), create_health(2, is_draining=True)]
     report = diagnose_statuses(create_status(1, "leader", aggregators))

@@ -459,3 +459,20 @@ async def test_follower_with_a_full_disk_deletes_expired_blobs_before_it_downloa
         await wait_until(lambda: full.get_payload() == b"second")
         assert full.blobs.list_digests() == {kept, new, foreign_path.name}
         assert not full.get_status().missing_blob_count
+
+
+@pytest.mark.xfail(strict=True, reason="the probe checks only the free bytes")
+async def test_disk_probe_fails_without_a_free_inode(tmp_path, monkeypatch):
+    def set_inode_counts(total_count, free_count):
+        status = os.statvfs_result((4096, 4096, *[2**20] * 3, total_count, free_count, free_count, 0, 255))
+        monkeypatch.setattr(os, "statvfs", lambda path: status)
+
+    (tmp_path / "lock").touch()
+    disk = FileDisk(tmp_path, ReplicaBlobStore(tmp_path / "blobs"), has_peers=True)
+    await disk.read_state()
+    for counts in ((1000, 1), (0, 0)):  # A file system without a limit reports 0 of 0.
+        set_inode_counts(*counts)
+        assert await disk.write_probe() == 2**32
+    set_inode_counts(1000, 0)
+    with pytest.raises(OSError, match="No space left"):
+        await disk.write_probe()
