@@ -16,6 +16,9 @@ The remedy starts with the unreachable replicas, from the new field `possible_ho
 **Status then contradicted itself**: `blob_lost` said to replace no disk, while other entries advised replacing the unreachable replica. All now permit a replacement only for a lost machine or disk, which discards no copy.
 `test_status_with_a_lost_blob_advises_a_replacement_only_for_a_lost_machine_or_disk` in `tests/operations/test_diagnosis.py` shows it.
 
+That condition needed a fetch, which a recovering replica does not make, so a model tester lost a blob by following the advice (`recovering_replicas_advise_replacing_last_copy`).
+Status now always advises a replacement only for a lost machine or disk. `test_recovering_replicas_advise_a_replacement_only_for_a_lost_machine_or_disk` shows it, and four tests expect the new text.
+
 **Open.** If both coordinators restart before the rewrite, their terms also end without the 2 s delay of a lost index. That delay is not applied to `UnavailableError`, because it would slow the failover from a leader that cannot reach its peers.
 
 **Cost.** A coordinator may encode its indexes in a thread while it downloads the same blob from a peer.

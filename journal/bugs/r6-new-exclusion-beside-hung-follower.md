@@ -21,3 +21,6 @@ under continuous commits beside a lagging follower, and in an idle cluster after
 
 **Cost.** While a needed member is impaired, a dead replica is not excluded, and status calls no restart safe. A failed probe can delay an exclusion until the next one, about 1 s later.
 A fault that has not reached those limits when the exclusion starts still halts commits, as the fault model's second case does. Status shows a follower's dropped connections only through its lag.
+
+**The same halt without inodes.** The tester's lead was reproduced on real processes, with `follower_without_inodes_halts_commits`: an idle follower's probe writes in place, and checked only the free bytes.
+It now also needs a free inode, unless the file system reports no total. `test_disk_probe_fails_without_a_free_inode` shows it, and the script passes.

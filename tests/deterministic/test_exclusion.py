@@ -85,7 +85,8 @@ def test_status_shows_when_a_restart_is_safe_and_the_remedy_if_a_member_dies():
             await cluster.kill_host(leader)
         await asyncio.sleep(10.0)
         problems = {problem.code: problem for problem in (await cluster.diagnose()).problems}
-        assert problems["no_majority"].fix == f"Start or replace {leader.name}."
+        expected_fix = f"Start {leader.name}. Replace one only if its machine or disk is lost."
+        assert problems["no_majority"].fix == expected_fix
         assert problems["replica_excluded"].node_id == excluded.name
         cluster.replace_disk(leader)
         leader.start_process()

@@ -161,12 +161,12 @@ def test_status_with_a_lost_blob_advises_a_replacement_only_for_a_lost_machine_o
         create_status(1, "recovering", awaited=("coordinator-3",)), status, UNREACHABLE
     )
     fixes = {problem.code: problem.fix for problem in report.problems}
-    assert fixes["no_majority"] == fixes["recovery_waiting"] == "Start coordinator-3."
+    expected_fix = "Start coordinator-3. Replace one only if its machine or disk is lost."
+    assert fixes["no_majority"] == fixes["recovery_waiting"] == expected_fix
     assert "If its machine or disk is lost, run `fedlap cluster replace" in fixes["coordinator_unreachable"]
     assert fixes["blob_lost"].endswith("Replace no disk meanwhile, unless it or its machine is lost.")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a fetch finds a lost blob")
 def test_recovering_replicas_advise_a_replacement_only_for_a_lost_machine_or_disk():
     statuses = [
         create_status(number, "recovering", awaited=("coordinator-3",), missing_blob_count=1)
@@ -388,4 +388,4 @@ def test_coordinator_without_a_revocation_list_is_reported_as_running():
     )
 
     assert "coordinator-2 runs, but" in text and "coordinator-2 does not answer" not in text
-    assert "Start or replace coordinator-3." in text
+    assert "Start coordinator-3. Replace one only if its machine or disk is lost." in text

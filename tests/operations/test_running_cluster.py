@@ -126,7 +126,8 @@ async def test_rolling_restart_and_replacement_during_a_job(tmp_path, run_in_thr
             fixes = {problem["code"]: problem["fix"] for problem in json.loads(result.stdout)["problems"]}
             return fixes.get("recovery_waiting")
 
-        assert await wait_until(get_fix) == "Start or replace coordinator-2."
+        expected_fix = "Start coordinator-2. Replace one only if its machine or disk is lost."
+        assert await wait_until(get_fix) == expected_fix
         steps = await run_in_thread(
             "cluster", "replace", "coordinator-2", "--address", f"127.0.0.1:{reserve_port(3)}"
         )

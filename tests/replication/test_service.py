@@ -461,7 +461,6 @@ async def test_follower_with_a_full_disk_deletes_expired_blobs_before_it_downloa
         assert not full.get_status().missing_blob_count
 
 
-@pytest.mark.xfail(strict=True, reason="the probe checks only the free bytes")
 async def test_disk_probe_fails_without_a_free_inode(tmp_path, monkeypatch):
     def set_inode_counts(total_count, free_count):
         status = os.statvfs_result((4096, 4096, *[2**20] * 3, total_count, free_count, free_count, 0, 255))

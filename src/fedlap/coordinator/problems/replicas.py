@@ -94,7 +94,7 @@ def find_replica_problems(reports: Sequence[ReplicaReport], wording: Wording) ->
                 "recovery_waiting",
                 node_id,
                 f"{node_id} cannot tell whether its disk is current until it hears from {awaited}.",
-                _advise_start(awaited_ids, replicas)
+                _advise_start(awaited_ids)
                 if awaited_ids
                 else f"If this persists, check that {node_id} can reach {awaited}. If its token is revoked, "
                 f"run `{wording.replace_command} {node_id}`.",
@@ -136,19 +136,14 @@ def _explain_lost_blobs(replica: ReplicaStatus, wording: Wording) -> tuple[str, 
     )
     if holders:
         fix = f"Start or reconnect {holders}, which may have the last copy. Otherwise: {fix}"
-    if _requires_all_disks(replica):
+    if replica.has_missing_index or holders:
         fix += " Replace no disk meanwhile, unless it or its machine is lost."
     return message, fix
 
 
-def _requires_all_disks(replica: ReplicaStatus) -> bool:
-    """Return whether a replacement could discard the last copy of a blob."""
-    return bool(replica.lost_blobs and (replica.has_missing_index or replica.possible_holder_ids))
-
-
-def _advise_start(node_ids: Sequence[str], replicas: Sequence[ReplicaStatus]) -> str:
-    action = "Start" if any(map(_requires_all_disks, replicas)) else "Start or replace"
-    return f"{action} {' and '.join(node_ids)}."
+def _advise_start(node_ids: Sequence[str]) -> str:
+    """A stopped replica may have a blob's last copy, which a recovering one cannot know."""
+    return f"Start {' and '.join(node_ids)}. Replace one only if its machine or disk is lost."
 
 
 def _describe_restarts(reports: Sequence[ReplicaReport], missing_id: str, wording: Wording) -> str:
@@ -321,7 +316,7 @@ def _explain_missing_leader(
     exclusion_text = (
         f" That does not count the excluded {' and '.join(excluded_ids)}." if excluded_ids else ""
     )
-    fixes = [_advise_start(stopped_ids, replicas)] if stopped_ids else []
+    fixes = [_advise_start(stopped_ids)] if stopped_ids else []
     fixes += (
         [f"Resolve the certificate error of {' and '.join(untrusted_ids)} below."] if untrusted_ids else []
     )

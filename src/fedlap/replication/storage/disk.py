@@ -116,7 +116,8 @@ class FileDisk:
             finally:
                 os.close(descriptor)
             # An idle replica writes no record that would reveal a full disk.
-            if (free_bytes := shutil.disk_usage(self._directory).free) < _MIN_FREE_BYTES:
+            free_bytes, status = shutil.disk_usage(self._directory).free, os.statvfs(self._directory)
+            if free_bytes < _MIN_FREE_BYTES or (status.f_files and not status.f_favail):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             return free_bytes
 
