@@ -422,6 +422,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a damaged audit segment blocked the merge of a key holder's intact costs](r6-new-damaged-audit-log-blocks-merge.md)
 - [New: a damaged revocation segment blocked the merge of a key holder's intact costs](r6-new-damaged-revocations-block-merge.md)
 - [New: after a new enrolment, clients declined a job for up to an hour](r6-new-decline-outlasts-enrolment.md)
+- [New: a client declines a job whose open round has its last paid update (open)](r6-new-decline-with-paid-update.md)
 - [Between distant sites, leaders kept resigning and key holders seemed down](r6-new-distant-sites.md)
 - [New: a certain majority of losses that are not finite did not pause a job with a withheld set](r6-new-diverged-majority-with-withheld-set.md)
 - [new: the documented export of a delta was refused after that of the same GGUF file](r6-new-documented-delta-export.md)

@@ -115,27 +115,24 @@ They now run from the client's last downloaded bytes, so a load that hangs after
 | Script | Cause | Before | After |
 |---|---|---|---|
 | `hung_first_loads`, `hung_reloads` | Silent first loads filled a priority 10 job's cohort, so it had no claim on a priority 1 job's surplus | No commit in 178 s | A commit after 54 s and 44 s |
-| `hung_evaluation_holds_finished_clients` | An evaluation kept its finished clients for its whole term | Training paused for the 141 s observed | 35 s |
+| `hung_evaluation_holds_finished_clients` | An evaluation kept its finished clients for its whole term | Training paused for the 141 s observed | Open: its fix is reverted, see below |
 | `slow_evaluation_drains_higher_priority_job` | An evaluating client was silent after 30 s, and its replacement beat every cohort claim | A priority 10 job fell to 3 updates a round | It keeps 12 |
 | `mixed_evaluation_takes_healthy_minimum` | A fast client was evidence that the slow ones hung | The healthy job's longest commit gap was 72 s | 2 s |
 
 **Fix.**
 
 1. In an evaluation's first term, a silent evaluating client is treated like a silent first load. It counts towards its job's share, and is not replaced from another job's minimum.
-2. An evaluation with a silent client releases the clients that have delivered, if another job runs. Its minimum and cohort shrink by their number, and it takes them again only if their updates are lost.
-   In the other job they are a surplus, which replaces a hung client at any priority: `hung_evaluation_gets_replacement` ends after 41 s, with a commit gap of 2 s.
-3. Beyond its cohort, such a job claims one client at a time, ranked by share and priority. In a first load it does so only if the other jobs' surplus covers its minimum.
+2. Beyond its cohort, such a job claims one client at a time, ranked by share and priority. In a first load it does so only if the other jobs' surplus covers its minimum.
 
-**Tests.** The tests of `test_slow_load_limits.py` from `test_an_urgent_job_whose_first_loads_hang_takes_another_job_s_surplus` on, the last property of `test_allocation_progress.py`, and `test_an_evaluation_releases_its_finished_clients_once`. All properties held for 300 seeds.
+**Tests.** The tests of `test_slow_load_limits.py` from `test_an_urgent_job_whose_first_loads_hang_takes_another_job_s_surplus` on, and the last property of `test_allocation_progress.py`. All properties held for 200 seeds.
 
-The model compared the allocator with its predecessor and with that of 0.5.0, for a second job beside a healthy one: 200 seeds for each of 54 combinations of phase, slow or hung clients, and priority.
+The model compared the allocator of 932fb42f, which included the reverted release, with its predecessor and with that of 0.5.0, for a second job beside a healthy one: 200 seeds for each of 54 combinations of phase, slow or hung clients, and priority.
 A slow evaluation of equal or lower priority, with equal speeds, is now within 30 s and one client of 0.5.0 in every seed. The comparison had no third job.
 The healthy job's longest commit gap became over 30 s shorter in 178 runs and longer in 4, against the predecessor.
 
 | Failed attempt | Result |
 |---|---|
-| Rule 3 without its condition on the surplus | With mixed load times, a fast replacement let the job take a healthy minimum in 9 more of 1,000 seeds. With the condition it is 3 |
-| Released clients still counted as usable when silent ones were transferred | In a retry, the evaluation gave away its only unfinished client |
+| Rule 2 without its condition on the surplus | With mixed load times, a fast replacement let the job take a healthy minimum in 9 more of 1,000 seeds. With the condition it is 3 |
 
 Ranking the claim as `_COHORT` without the silent clients was not tried: every 30 s a slow job would replace its whole minimum again.
 
@@ -144,6 +141,25 @@ Ranking the claim as `_COHORT` without the silent clients was not tried: every 3
 - A slow first load or evaluation with a much higher priority takes one more client of another job's surplus about every 30 s. A load of 100 s took 3 of 8.
 - An evaluation whose clients all hang replaces them one at a time. With an equal or lower priority and no spare client, it waits for its retry, after about 9 minutes. It took about 2 minutes before, and 0.5.0 did not replace them from another job. `test_an_evaluation_whose_clients_all_hang_takes_the_surplus_of_a_job_of_equal_priority` is the expected failure.
 - An evaluation with mixed speeds waits for its slow clients more often, instead of taking fast ones.
-- If an aggregator loses the updates of released clients, they must return to the evaluation. With a restart of the only aggregator, it ended after 458 s instead of 442 s.
+- An evaluation with some hung clients and a full cohort also waits for its retry, unless a higher priority gives it another job's surplus. In the model it ended after about 10 minutes, instead of 65 to 75 s before 932fb42f.
 
 Each change of a timeout here has traded the slow case against the hung one: the leader cannot tell them apart, because a load and an evaluation report no progress.
+
+### Failed attempt: releasing an evaluation's delivered clients
+
+932fb42f also made an evaluation with a silent client release the clients that had delivered, and shrink its minimum and cohort by their number. Training then paused for 35 s, and a released client was a surplus that replaced the hung one.
+A model tester found two regressions, both worse than that bug, so the release is removed.
+
+| Script | What happened | Cause | Test in `tests/deterministic/test_allocation.py` |
+|---|---|---|---|
+| `delivered_members_are_withheld_from_other_jobs` | After a pause of the evaluation, or 3 s of unavailability, no job could have its delivered clients until it ended | Every delivered client outside `clients` counted as released, so its reports were dropped, although aggregators still invited it | `test_a_resumed_evaluation_withholds_no_delivered_client_from_an_urgent_job` |
+| `released_private_clients_never_resend` | After an aggregator's restart, a private evaluation fell from 3 of 4 updates to 0 and stayed there | A released client [declines the job](r6-new-decline-with-paid-update.md), because one update exhausts its budget | `test_a_private_evaluation_with_a_silent_client_regains_an_aggregator_s_lost_updates` |
+
+Both tests fail with the release. Both scripts pass without it, in one run each. **Wrong guess:** that a released client can always return. No test of the release had a budget, and the model's `member_ids` is always empty.
+
+**The other rules are kept.** `hung_first_loads`, `slow_evaluation_drains_higher_priority_job` and `mixed_evaluation_takes_healthy_minimum` pass without the release, in one run each.
+In 540 model runs with slow or hung evaluating clients, the evaluation ends over 30 s later than under 0.5.0 in 4, and earlier in 111. Against the predecessor of 932fb42f it ends later in 84, mostly with hung clients, and earlier in 48.
+The healthy job's longest commit gap is over 30 s longer in none. A full revert would restore two regressions that need no fault.
+
+**Open.** An evaluation with a hung client keeps its finished ones for 300 s, and `hung_evaluation_gets_replacement` did not end in the 200 s observed.
+`test_an_evaluation_with_a_hung_client_releases_its_finished_ones` and `test_an_evaluation_exchanges_a_finished_client_to_replace_a_hung_one` are the expected failures.
