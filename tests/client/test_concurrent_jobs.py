@@ -10,7 +10,13 @@ from fedlap.client.state import operations as ops
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.protocol.device_messages import UploadReply
 from tests.client.machine import Driver, create_chain
-from tests.client.test_privacy import ENROLMENT, compute_cost, create_private_chain, get_request
+from tests.client.test_privacy import (
+    ENROLMENT,
+    compute_cost,
+    create_private_chain,
+    get_request,
+    offer_every_round,
+)
 
 OPEN_JOBS = {"open_job_ids": ("job", "second", "third", "fourth"), "position": (9, 0)}
 
@@ -94,6 +100,33 @@ def test_declined_job_is_reported_for_an_hour():
     assert get_request(driver.start()).declined_job_ids == ("job",)
     driver.now += 3600
     assert get_request(driver.start()).declined_job_ids == ()
+
+
+def leave_job_after_last_affordable_update(**options):
+    """Return a driver that has moved to the job "second" while its last update in "job" is uncommitted."""
+    last_round = offer_every_round(Driver(create_private_chain(), enrolment=ENROLMENT))[-1]
+    driver = Driver(create_private_chain(), enrolment=ENROLMENT, **options)
+    for version in range(last_round):
+        driver.start().announce(version, {version + 1: None}, position=(1, version))
+        if version in driver.updates:
+            driver.count_update(version)
+        driver.train_round()
+    confirm_receipt(driver)
+    invite_client(driver, create_private_chain("second"))
+    return driver
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exhausted budget is stored as a decline")
+def test_a_job_with_a_paid_update_of_an_open_round_is_not_declined():
+    request = get_request(leave_job_after_last_affordable_update())
+    assert (request.job_id, request.declined_job_ids) == ("second", ())
+
+
+def test_an_open_job_with_an_exhausted_budget_does_not_delay_the_exit_of_stop_after_job():
+    driver = leave_job_after_last_affordable_update(stop_after_job=True)
+    assert get_request(driver).job_id == "second" and not driver.list_actions(ops.Exit)
+    driver.announce(40, is_finished=True, position=(9, 1), open_job_ids=("job",))
+    assert driver.list_actions(ops.Exit) == [ops.Exit(None)]
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
