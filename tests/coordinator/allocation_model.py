@@ -97,7 +97,6 @@ class ModelJob:
             load_seconds=median([self.clients[key].load_seconds or 0 for key in ready_ids] or [0]),
             has_finished_client=bool(ready_ids & self.delivered_ids if self.is_round_open else ready_ids),
             is_evaluation=self.is_evaluation,
-            evaluated_ids=frozenset(self.delivered_ids if self.is_evaluation else ()),
         )
         return JobDemand(
             submitted_at=self.submitted_at,

@@ -19,7 +19,7 @@ from fedlap.transport.server import get_identity
 from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS
 from tests.deterministic.clients import VirtualTimeLearner
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
-from tests.deterministic.test_concurrent_jobs import OTHER_ID, ignore_planted_errors
+from tests.deterministic.test_concurrent_jobs import OTHER_ID, control_job, ignore_planted_errors
 from tests.deterministic.test_slowness import saturate_links
 from tests.support import trainer
 
@@ -414,26 +414,47 @@ def test_a_job_with_hung_clients_gives_them_up_during_a_long_upload(
     run_checked_simulation(run_schedule, parameter_count=2**20, coordinator_count=1)
 
 
-def test_an_evaluation_releases_its_finished_clients_once(client_faults, withdrawals):
+async def start_incomplete_evaluation(cluster, **spec_fields):
+    """Start JOB_ID and the evaluation OTHER_ID, and wait until all clients but client-0 have delivered."""
+    await cluster.start_servers()
+    await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=4)
+    await cluster.start_clients()
+    await cluster.wait_for_version(2)
+    spec_fields |= {"kind": "evaluation", "baseline": f"{JOB_ID}@0", "candidate": f"{JOB_ID}@2"}
+    spec = JobSpec(rounds=1, min_updates=4, clients_per_round=4, priority=5, **spec_fields)
+    cluster.job_ids.append(OTHER_ID)
+    cluster.concurrent_job_ids |= {JOB_ID, OTHER_ID}
+    cluster.checker.record_submission(OTHER_ID)
+    await cluster.run_as_operator(cluster.operator.submit_job(JobSubmission(OTHER_ID, spec)))
+    async with asyncio.timeout(DELAY_SECONDS):
+        while "3 of 4 updates" not in (await cluster.get_status(OTHER_ID)).reason:
+            await asyncio.sleep(1)
+
+
+def test_a_resumed_evaluation_withholds_no_delivered_client_from_an_urgent_job(client_faults):
     async def run_schedule(cluster):
-        await cluster.start_servers()
-        await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=4)
-        await cluster.start_clients()
-        await cluster.wait_for_version(2)
-        versions = {"baseline": f"{JOB_ID}@0", "candidate": f"{JOB_ID}@2"}
-        spec = JobSpec(
-            kind="evaluation", rounds=1, min_updates=4, clients_per_round=4, priority=5, **versions
-        )
-        cluster.job_ids.append(OTHER_ID)
-        cluster.concurrent_job_ids |= {JOB_ID, OTHER_ID}
-        cluster.checker.record_submission(OTHER_ID)
-        await cluster.run_as_operator(cluster.operator.submit_job(JobSubmission(OTHER_ID, spec)))
-        await asyncio.sleep(DELAY_SECONDS / 2)
-        version = (await cluster.get_status()).latest_version
-        await cluster.wait_for_version(version + 3, DELAY_SECONDS / 2)
+        await start_incomplete_evaluation(cluster)
+        await control_job(cluster, JOB_ID, "pause")  # Otherwise it takes the evaluation's clients.
+        await control_job(cluster, OTHER_ID, "pause")
+        await asyncio.sleep(3)
+        await control_job(cluster, OTHER_ID, "resume")
+        await asyncio.sleep(20)
+        await cluster.start_concurrent_job("urgent", priority=100, min_updates=3, clients_per_round=3)
+        await cluster.wait_for_version(1, 90, "urgent")
+
+    client_faults[0, OTHER_ID] = "hung_round"
+    run_checked_simulation(run_schedule, is_masked=True)
+
+
+def test_a_private_evaluation_with_a_silent_client_regains_an_aggregator_s_lost_updates(client_faults):
+    async def run_schedule(cluster):
+        await start_incomplete_evaluation(cluster, privacy_epsilon=8.0, fleet_size=4)
+        await asyncio.sleep(60)
+        (aggregator,) = cluster.list_hosts("aggregator")
+        await cluster.kill_host(aggregator)
+        aggregator.start_process()
+        await asyncio.sleep(60)
         assert "3 of 4 updates" in (await cluster.get_status(OTHER_ID)).reason
-        released_ids = sorted(client_id for job_id, client_id in withdrawals if job_id == OTHER_ID)
-        assert released_ids == ["client-1", "client-2", "client-3"]
 
     client_faults[0, OTHER_ID] = "hung_round"
     run_checked_simulation(run_schedule, is_masked=True)

@@ -11,7 +11,6 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from dataclasses import replace as replace_fields
 from typing import Literal, NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -100,8 +99,6 @@ class _Claimant:
     """The silent clients in a first load or evaluation, whose duration is unknown."""
     can_probe: bool = False
     """It may exceed its cohort by one client at a time, which shows whether the silent ones are hung."""
-    released_ids: Set[str] = frozenset()
-    """The `evaluated_ids` that it no longer invites. `demand` excludes them from its minimum and cohort."""
     failure_times: dict[str, float] = field(default_factory=dict)
     """By client that has not delivered since, when it became silent. The job takes those clients last."""
     unfinished_load_seconds: dict[str, float] = field(default_factory=dict)
@@ -155,7 +152,7 @@ class _Claimant:
         may_be_slow = self.lease.is_in_first_load or self.slow_count > 0
         if self.lease.failure_count or (self.max_claim_class != _MINIMUM and not may_be_slow):
             return _BLOCKED, *order  # It gets only what one commit needs.
-        share = count / (demand.cohort_size + len(self.released_ids))
+        share = count / demand.cohort_size
         return _COHORT if share <= 1 else _SURPLUS, share / demand.priority, demand.submitted_at
 
     def compute_claim(self, count: int) -> _Rank:
@@ -174,12 +171,6 @@ class _Claimant:
         if next(iter(self.spares.values()), (math.inf,))[0] < min_time:
             self.spares = {key: spare for key, spare in self.spares.items() if spare[0] >= min_time}
         activity, lease, clients = self.demand.activity, self.lease, self.job.clients
-        self.released_ids = activity.evaluated_ids - clients.keys()
-        self.demand = replace_fields(
-            self.demand,
-            min_count=max(self.demand.min_count - len(self.released_ids), 0),
-            cohort_size=max(self.demand.cohort_size - len(self.released_ids), 0),
-        )
         if activity.latest_version > lease.activity.latest_version:
             self._delete_outdated_failures(now)
         lease.record_activity(activity, [*clients.values(), *transferred_clients], now)
@@ -272,21 +263,11 @@ class _Claimant:
             self.reserved_ids = set()
             self.lease.record_preemption(now)
 
-    def release_evaluated_clients(self) -> None:
-        """Until a client is silent they stay, because a lost aggregator's updates must be sent again."""
-        if self.silent_ids:
-            for client_id in sorted(self.demand.activity.evaluated_ids & self.job.clients.keys()):
-                self.job.withdraw_client(client_id)
-
     def has_client(self, client_id: str) -> bool:
         return client_id in self.job.clients or client_id in self.job.member_ids
 
     def can_use(self, check_in: CheckIn) -> bool:
         return self.job_id not in check_in.declined_job_ids and self.demand.admits_client(check_in)
-
-    def can_take(self, client: InvitedClient | ClientReport) -> bool:
-        check_in = client.report if isinstance(client, InvitedClient) else client.check_in
-        return client.client_id not in self.released_ids and self.can_use(check_in)
 
     def offer_client(self, report: ClientReport) -> bool:
         if report.check_in.job_id != self.job_id:
@@ -361,7 +342,7 @@ class ClientAllocator:
         """Return by other job how many of its clients are eligible for `job_id`."""
         claimant = self._claimants.get(job_id)
         counts = {
-            other.job_id: sum(map(claimant.can_take, other.job.clients.values()))
+            other.job_id: sum(claimant.can_use(client.report) for client in other.job.clients.values())
             for other in self._claimants.values()
             if claimant is not None and other is not claimant
         }
@@ -389,8 +370,6 @@ class ClientAllocator:
         """Read the demands, and move clients to the starved jobs."""
         for claimant in self._claimants.values():
             was_blocked = claimant.lease.is_blocked
-            if len(self._claimants) > 1:
-                claimant.release_evaluated_clients()
             claimant.refresh_demand(self._list_foreign_clients(claimant, claimant.lease.transferred_ids), now)
             claimant.max_claim_class = self._choose_claim_class(claimant, now)
             claimant.can_probe = self._can_probe(claimant)
@@ -470,8 +449,6 @@ class ClientAllocator:
         accepted = []
         for report in reports:
             client_id = report.client_id
-            if client_id in claimant.released_ids:
-                continue
             if client_id not in claimant.job.clients:
                 holder = self._find_holder(client_id) or claimant
                 if holder is not claimant:
@@ -488,7 +465,7 @@ class ClientAllocator:
     def _allocate_client(self, report: ClientReport, now: float) -> _Claimant | None:
         client_id, check_in = report.client_id, report.check_in
         holder, described = self._find_holder(client_id), self._claimants.get(check_in.job_id or "")
-        claimants = self._sort_claimants(item for item in self._claimants.values() if item.can_take(report))
+        claimants = self._sort_claimants(item for item in self._claimants.values() if item.can_use(check_in))
         if described is not None and not check_in.is_available:
             described.offer_client(report)  # The job counts its refusals.
             claimants = [item for item in claimants if item is not described]
@@ -543,7 +520,7 @@ class ClientAllocator:
         clients = [item for item in source.list_present_clients(now) if item.client_id in source.silent_ids]
         for target in (item for item in self._claimants.values() if clients and item is not source):
             working_count = sum(
-                source.can_take(client) and target.classify_client(client) == "working"
+                source.can_use(client.report) and target.classify_client(client) == "working"
                 for client in target.list_present_clients(now)
             )
             candidates = [
@@ -551,7 +528,7 @@ class ClientAllocator:
                 for client in clients
                 if client.client_id in source.silent_ids
                 and client.client_id not in target.failure_times
-                and target.can_take(client)
+                and target.can_use(client.report)
                 and not target.demand.activity.may_be_loading(client, now)
             ][:working_count]
             target.job.set_standby_ids({client.client_id for client in candidates})
@@ -578,7 +555,7 @@ class ClientAllocator:
                 counts[state] += 1
                 is_pending = state == "reserved" if donor.is_stalled else state != "working"
                 is_excluded = (is_waiting and is_pending) or client.client_id in transferred_ids
-                if receiver.can_take(client) and not is_excluded:
+                if receiver.can_use(client.report) and not is_excluded:
                     candidates[state].append(client)
             pools += (_Pool(donor, state, clients, counts) for state, clients in candidates.items())
         for pool in pools:

@@ -174,7 +174,6 @@ class JobRunner:
                 and sum(self._pool.count_refusals(self.job_id, oldest.number).values()) < min_updates
             )
         lagging_clients = (*readiness.catching_up, *readiness.stalled)
-        is_evaluation = self.chain.descriptor.spec.kind == "evaluation"
         return JobActivity(
             timeout_seconds=timeout_seconds,
             latest_version=self.chain.latest_version,
@@ -185,8 +184,7 @@ class JobRunner:
             is_idle=len(readiness.ready) >= min_updates and not (lagging_clients or open_rounds),
             is_uploading=is_uploading,
             has_outage=scheduler.outage is not None,
-            is_evaluation=is_evaluation,
-            evaluated_ids=open_rounds[0].counted_ids if is_evaluation and open_rounds else frozenset(),
+            is_evaluation=self.chain.descriptor.spec.kind == "evaluation",
         )
 
     def withdraw_client(self, client_id: str) -> None:

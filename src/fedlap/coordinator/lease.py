@@ -6,7 +6,7 @@ reports nothing until it ends, so the timeouts double after each term that compe
 """
 
 import math
-from collections.abc import Collection, Sequence, Set
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from fedlap.coordinator.scheduling.client_registry import InvitedClient
@@ -50,8 +50,6 @@ class JobActivity:
     """The servers accept no update, so a retry would be useless."""
     is_evaluation: bool = False
     """Its clients report no progress between their load and their update."""
-    evaluated_ids: Set[str] = frozenset()
-    """In an evaluation, the clients whose updates count. It has no further work for them."""
 
     def may_be_loading(self, client: InvitedClient, now: float) -> bool:
         """Return whether `client` may be in a load of this job, which it ends before any other call."""
@@ -68,7 +66,7 @@ class Lease:
         self.blocked_at: float | None = None
         self.committed_at = -math.inf
         self.finished_at = -math.inf
-        """The time of the latest commit, `has_finished_client` or `evaluated_ids`."""
+        """The time of the latest commit or `has_finished_client`."""
         self.is_in_first_load = False
         """No term has expired, and every client is loading and within _FIRST_LOAD_TIMEOUT_SECONDS."""
         self.has_moved_clients = False
@@ -133,7 +131,7 @@ class Lease:
         if has_committed:
             self.committed_at, self.failure_count, self.blocked_at, self._max_step_count = now, 0, None, 0
             self._end_term()
-        if has_committed or activity.has_finished_client or activity.evaluated_ids:
+        if has_committed or activity.has_finished_client:
             self.finished_at = now
         self.is_in_first_load = self.failure_count == 0 and all(
             is_loading(client)

@@ -166,10 +166,6 @@ class RoundMachine:
         return self._outage or self._reason
 
     @property
-    def counted_ids(self) -> Set[str]:
-        return self.progress.delivered_ids - self._uncounted_ids
-
-    @property
     def transfer_seconds(self) -> float | None:
         """The time for its download and upload that a client has if it trains as long as the plan allows."""
         if self.plan is None or self.deadline is None:
