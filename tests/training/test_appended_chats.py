@@ -97,3 +97,21 @@ def test_indented_record_that_is_appended_during_the_indexing_is_found_next_time
     chat_file.refresh_index()
 
     assert chat_file.count_replied_chats() == len(REPLIES) + 1
+
+
+@pytest.mark.xfail(strict=True, reason="the prefix and its rows are read at different times")
+def test_concurrent_refresh_duplicates_no_row(tmp_path, monkeypatch):
+    """An abandoned call of the trainer can run beside a new one."""
+    chat_file = ChatFile(path := write_replies(tmp_path / "chats", REPLIES))
+
+    def refresh_before_open(path, prefix):
+        monkeypatch.undo()
+        write_replies(path, [*REPLIES, "first", "second"])
+        chat_file.refresh_index()
+        return lines.open_lines(path, prefix)
+
+    write_replies(path, [*REPLIES, "first"])
+    monkeypatch.setattr(files, "open_lines", refresh_before_open)
+    chat_file.refresh_index()
+
+    assert list_rows(chat_file) == list_rows(ChatFile(path))

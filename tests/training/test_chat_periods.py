@@ -3,6 +3,7 @@
 import time
 from datetime import UTC, datetime
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from typer.testing import CliRunner
@@ -126,3 +127,25 @@ def test_a_private_job_without_periods_reads_a_future_chat_only_from_the_day_bef
     clock.time = lambda: datetime(2027, 1, 31, tzinfo=UTC).timestamp()
     trainer.start_round(0, 0)
     assert trainer.train_step()
+
+
+@pytest.mark.xfail(strict=True, reason="the load selects the chats")
+@pytest.mark.parametrize("periods", [("2020-01",), ()])
+def test_a_private_load_selects_no_chat(tmp_path, monkeypatch, periods):
+    """The operator sees the duration of a load, which costs no budget."""
+    policy = PrivacyPolicy(min_sum_size=2, budget_period="month" if periods else None)
+    job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy, periods=periods)
+    days = ["2020-01-15"] * 30 + ["2999-01-15"] * 20
+    records = [{"messages": create_messages("a", "b"), "created_at": day} for day in days]
+    trainer = ChatTrainer(write_records(tmp_path / "chats", records))
+    monkeypatch.setattr(files, "select_held_out_keys", select_keys := Mock(wraps=files.select_held_out_keys))
+
+    trainer.select_periods(periods)
+    job.load_trainer(trainer)
+    trainer.measure_steps()
+    trainer.count_examples()
+    assert select_keys.call_count == 0
+
+    for seed in range(2):
+        trainer.start_round(0, seed)
+    assert [call.args[0].size for call in select_keys.call_args_list] == [30]

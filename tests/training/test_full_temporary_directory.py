@@ -44,12 +44,19 @@ for limit_bytes in (0, limits[0]):
 
 
 @contextlib.contextmanager
-def fail_file_writes():
-    """Also in child processes. As in a new process, tempfile has not chosen its directory."""
+def fail_file_writes(limit_bytes=0):
+    """Also in child processes. As in a new process, tempfile has not chosen its directory.
+
+    Python 3.11 would keep a .pyc file that `limit_bytes` truncates, so none is written.
+    """
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limits[1]))
     try:
-        with mock.patch.object(tempfile, "tempdir", None):
+        with (
+            mock.patch.object(tempfile, "tempdir", None),
+            mock.patch.object(sys, "dont_write_bytecode", True),
+            mock.patch.dict(os.environ, PYTHONDONTWRITEBYTECODE="1"),
+        ):
             yield
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
@@ -102,4 +109,23 @@ def test_private_job_keeps_its_chats_if_the_encoder_cannot_restart(tmp_path):
 
     assert (example_count, loss, count_examples(trainer)) == (0, None, 2)
     assert trainer.evaluate_held_out() is not None
+    trainer.unload_model()
+
+
+@pytest.mark.xfail(strict=True, reason="the parent checks its own temporary directory")
+def test_encoder_starts_although_the_temporary_directory_of_its_parent_is_unusable(tmp_path):
+    trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
+    with mock.patch.object(tempfile, "tempdir", str(tmp_path / "deleted")):
+        assert count_examples(trainer) == 2
+    trainer.unload_model()
+
+
+@pytest.mark.xfail(strict=True, reason="the parent's check writes only one byte")
+def test_nearly_full_disk_costs_one_start_per_round_and_no_chat(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "a", "b", "d")
+    kill_encoder(trainer)
+    with fail_file_writes(16), mock.patch.object(subprocess, "Popen", wraps=subprocess.Popen) as popen:
+        example_counts = [count_examples(trainer) for _ in range(2)]
+
+    assert (example_counts, popen.call_count, count_examples(trainer)) == ([0, 0], 2, 3)
     trainer.unload_model()
