@@ -112,7 +112,6 @@ def test_private_job_keeps_its_chats_if_the_encoder_cannot_restart(tmp_path):
     trainer.unload_model()
 
 
-@pytest.mark.xfail(strict=True, reason="the parent checks its own temporary directory")
 def test_encoder_starts_although_the_temporary_directory_of_its_parent_is_unusable(tmp_path):
     trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
     with mock.patch.object(tempfile, "tempdir", str(tmp_path / "deleted")):
@@ -120,7 +119,6 @@ def test_encoder_starts_although_the_temporary_directory_of_its_parent_is_unusab
     trainer.unload_model()
 
 
-@pytest.mark.xfail(strict=True, reason="the parent's check writes only one byte")
 def test_nearly_full_disk_costs_one_start_per_round_and_no_chat(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", "a", "b", "d")
     kill_encoder(trainer)

@@ -62,6 +62,8 @@ class ClientDataset:
 
     def refresh_chats(self) -> None:
         """Apply the additions and deletions in the chat file. Not during a round."""
+        if isinstance(self._encoder, ClientEncoder):
+            self._encoder.reset_failed_start()
         self._chat_file.refresh_index_after_save()
         if self._index is self._chat_file.index:
             return

@@ -77,6 +77,11 @@ class ClientEncoder:
             encoder.cancel_event, encoder.deadline = self.cancel_event, self.deadline
         return encoder.encode_windows(chat, segment)
 
+    def reset_failed_start(self) -> None:
+        """Permit one more start of the child process. One for each chat would use up a round."""
+        if isinstance(self._jinja_encoder, IsolatedEncoder):
+            self._jinja_encoder.has_failed_start = False
+
     def close(self) -> None:
         """End the child process, and any call that waits for it. Any thread may call it."""
         with self._lock:

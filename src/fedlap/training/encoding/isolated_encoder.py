@@ -25,7 +25,6 @@ from typing import Any
 import psutil
 
 from fedlap.client.trainer import CallCancelledError
-from fedlap.storage.scratch import require_temporary_space
 from fedlap.training.chats.files import SkippedReplies
 from fedlap.training.chats.formats import Chat
 from fedlap.training.encoding.chat_encoder import ChatEncoder
@@ -74,6 +73,8 @@ class IsolatedEncoder:
         """Once it is set, encode_windows suspends the child process and raises CallCancelledError."""
         self.deadline = math.inf
         """A monotonic time with the same effect."""
+        self.has_failed_start = False
+        """Until the caller resets it, requests raise EncoderStartError without starting a process."""
         self._lock, self._is_closed, self._is_suspended = threading.Lock(), False, False
         self._pipe_thread = ThreadPoolExecutor(1, "fedlap-encoder")
         self._replies: dict[bytes, Future[Any]] = {}
@@ -82,7 +83,7 @@ class IsolatedEncoder:
 
     def wait_until_ready(self) -> float:
         """Return the processor time of the start in seconds, which a restart after a kill also takes."""
-        self._send_request(b"")
+        self._confirm_start()
         return float(sum(psutil.Process(self._process.pid).cpu_times()[:2]))
 
     def encode_windows(self, chat: Chat, segment: int) -> list[Example]:
@@ -127,10 +128,12 @@ class IsolatedEncoder:
 
     def _fetch_reply(self, request: bytes) -> Any:
         """Repeat `request` if the process was killed, as by the OOM killer, rather than having crashed."""
-        for _ in range(_MAX_ATTEMPT_COUNT):
+        cause = f"the tokenizer's process was killed {_MAX_ATTEMPT_COUNT} times, as for lack of memory"
+        for _ in range(0 if self.has_failed_start else _MAX_ATTEMPT_COUNT):
             try:
                 if self._process.poll() is not None:
                     self._start_process()
+                self._confirm_start()
                 return self._send_request(request)
             except (OSError, EOFError, pickle.UnpicklingError):
                 self._process.kill()  # This does not change the status of a process that is exiting.
@@ -138,14 +141,21 @@ class IsolatedEncoder:
             if self._is_closed:
                 raise RuntimeError("the encoder is closed")
             if -exit_status not in (signal.SIGKILL, signal.SIGTERM):
-                return [], ["the chat template or the tokenizer crashes, or exceeds its memory limit"]
-        return [], [f"the tokenizer's process was killed {_MAX_ATTEMPT_COUNT} times, as for lack of memory"]
+                cause = "the chat template or the tokenizer crashes, or exceeds its memory limit"
+                break
+        if self._has_started:
+            return [], [cause]
+        self.has_failed_start = True
+        raise EncoderStartError("the tokenizer's process cannot start, as with a full temporary directory")
+
+    def _confirm_start(self) -> None:
+        """A process that exits before it has answered an empty request has read no chat."""
+        if not self._has_started:
+            self._send_request(b"")
+            self._has_started = True
 
     def _start_process(self) -> None:
-        try:
-            require_temporary_space()  # For load_tokenizer.
-        except OSError as error:
-            raise EncoderStartError(f"the tokenizer's process cannot start: {error.strerror}") from error
+        self._has_started: bool = False
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the encoder is closed")
