@@ -99,7 +99,6 @@ def test_indented_record_that_is_appended_during_the_indexing_is_found_next_time
     assert chat_file.count_replied_chats() == len(REPLIES) + 1
 
 
-@pytest.mark.xfail(strict=True, reason="the prefix and its rows are read at different times")
 def test_concurrent_refresh_duplicates_no_row(tmp_path, monkeypatch):
     """An abandoned call of the trainer can run beside a new one."""
     chat_file = ChatFile(path := write_replies(tmp_path / "chats", REPLIES))

@@ -158,8 +158,11 @@ class ChatFile:
         self._path, self._client_id = path.absolute(), client_id
         self.save_monitor = SaveMonitor(self._path)
         self._converted_content: bytes | None = None
-        self._indexed_prefix: LinePrefix | None = None
-        """The content that `_all_rows` describes, unless an append could change how it is read."""
+        self._indexed_prefix: tuple[LinePrefix, NDArray[np.void]] | None = None
+        """The indexed content and its rows, unless an append could change how it is read.
+
+        They are one value, because an abandoned call can run _build_index beside a later call.
+        """
         self._scanned_offsets: NDArray[np.int64] | None = None
         """The result of _scan_offsets, if the file was rewritten after the last _build_index."""
         self._scan_signature: tuple[int, ...] = _STALE_SIGNATURE
@@ -302,16 +305,17 @@ class ChatFile:
 
         After an append, the rows of `_indexed_prefix` are kept, because a private round's time is fixed.
         """
-        order = self._all_rows["key"].argsort()
-        known_keys, known_fields = self._all_rows["key"][order], self._all_rows[_CONTENT_FIELDS][order]
+        prefix, old_rows = self._indexed_prefix or (None, self._all_rows)
+        order = old_rows["key"].argsort()
+        known_keys, known_fields = old_rows["key"][order], old_rows[_CONTENT_FIELDS][order]
         values, line, skipped = array("q"), b"\n", SkippedReplies()
         error_count, first_error, problem = 0, None, None
         self.save_monitor.detect_save()  # It records the size.
-        with open_lines(self._path, prefix := self._indexed_prefix) as file:
+        with open_lines(self._path, prefix) as file:
             if prefix is None or not file.tell():
                 prefix = LinePrefix(size_bytes=0, line_count=0, crc32=0)
             else:
-                values.frombytes(self._all_rows.tobytes())
+                values.frombytes(old_rows.tobytes())
             offset, line_number, crc32 = prefix.size_bytes, prefix.line_count, prefix.crc32
             for line_number, line in enumerate_lines(file, prefix.line_count):
                 crc32 = zlib.crc32(line, crc32)
@@ -335,9 +339,10 @@ class ChatFile:
                 else:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
-        self._all_rows, self._scanned_offsets = np.frombuffer(values, _INDEX_DTYPE), None
+        rows, prefix = np.frombuffer(values, _INDEX_DTYPE), LinePrefix(offset, line_number, crc32)
+        self._all_rows, self._scanned_offsets = rows, None
         is_appendable = self._converted_content is None and not error_count and line.endswith(b"\n")
-        self._indexed_prefix = LinePrefix(offset, line_number, crc32) if offset and is_appendable else None
+        self._indexed_prefix = (prefix, rows) if offset and is_appendable else None
         self._failed_scan_count = 0
         self.select_periods(self._periods)
         skipped.log_causes()
