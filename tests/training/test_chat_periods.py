@@ -60,8 +60,10 @@ def test_a_chat_is_in_at_most_one_period(tmp_path, time_zone, caplog, created_at
 @pytest.mark.parametrize(("field_name", "is_logged"), [("created_at", False), ("createdAt", True)])
 def test_a_client_logs_that_it_has_no_chat_of_the_periods(tmp_path, caplog, field_name, is_logged):
     record = {"messages": create_messages("a", "b"), field_name: "2027-01-15"}
-    ChatFile(write_records(tmp_path / "chats", [record])).select_periods(("2027-01",))
+    chat_file = ChatFile(write_records(tmp_path / "chats", [record]))
+    chat_file.select_periods(("2027-01",))
 
+    assert chat_file.index.size == (0 if is_logged else 1)
     assert ("no chat has a `created_at` in the job's periods (2027-01)" in caplog.text) == is_logged
 
 
@@ -129,7 +131,6 @@ def test_a_private_job_without_periods_reads_a_future_chat_only_from_the_day_bef
     assert trainer.train_step()
 
 
-@pytest.mark.xfail(strict=True, reason="the load selects the chats")
 @pytest.mark.parametrize("periods", [("2020-01",), ()])
 def test_a_private_load_selects_no_chat(tmp_path, monkeypatch, periods):
     """The operator sees the duration of a load, which costs no budget."""

@@ -231,3 +231,17 @@ def test_opening_stays_frequent_on_later_days_of_a_private_job(tmp_path, monkeyp
 
     assert select_month(3) == select_month(4) == [-1] * 3
     assert select_month(1) == [1] * 3  # After a clock step, the chats of later days must have no effect.
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_opening_stays_frequent_if_the_file_changes_before_the_first_round(tmp_path, is_deleted_first):
+    chat_file = ChatFile(path := write_common_opening_chats(tmp_path / "chats"))
+    chat_file.select_periods(("2026-01", "2026-02", "2026-03"))
+    if is_deleted_first:
+        path.rename(moved_path := tmp_path / "moved")
+        chat_file.refresh_index()
+        moved_path.rename(path)
+    truncate_file(path, 3)
+    chat_file.refresh_index()
+
+    assert chat_file.index["is_held_out"].tolist() == [-1] * 3

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedlap.protocol.work import EXAMPLE_TOKENS
-from fedlap.training.chats.files import ChatFile
+from fedlap.training.chats.files import INDEX_DTYPE, ChatFile
 from fedlap.training.chats.formats import Chat
 from fedlap.training.chats.held_out import list_held_out_replies
 from fedlap.training.encoding.chat_encoder import SEGMENT_REPLY_COUNT, ChatEncoder
@@ -48,7 +48,7 @@ class ClientDataset:
 
     def __init__(self, chat_file: ChatFile, encoder: ClientEncoder | ChatEncoder) -> None:
         self._chat_file, self._encoder = chat_file, encoder
-        self._index = chat_file.index[:0]
+        self._index = np.empty(0, INDEX_DTYPE)
         self._segments = np.empty(0, _SEGMENT_DTYPE)
         self._absent_segments = np.empty(0, _SEGMENT_DTYPE)
         """Those that the file lacks now, most recent first. A partial file must not reset their counts."""

@@ -36,7 +36,7 @@ from fedlap.training.chats.save_monitor import SaveMonitor
 logger = logging.getLogger(__name__)
 
 _CONTENT_FIELDS = ["reply_count", "held_out_key", "creation_day"]
-_INDEX_DTYPE = np.dtype(
+INDEX_DTYPE = np.dtype(
     [(name, np.int64) for name in ("key", "offset", "line_number", *_CONTENT_FIELDS, "is_held_out")]
 )
 """`is_held_out` is the result of select_held_out_keys, which is 0 for a trained chat."""
@@ -174,14 +174,37 @@ class ChatFile:
         self._first_skipped_day: int | None = None
         self._frequent_openings = defaultdict[tuple[Periods, int | None], set[int]](set)
         """By `_periods` and `_first_skipped_day`: a job must not depend on chats that it does not pay for."""
-        self.index = self._all_rows = np.empty(0, _INDEX_DTYPE)
-        """One row per selected chat, in file order. `key` identifies the content. A change replaces it."""
+        self._all_rows: NDArray[np.void] = np.empty(0, INDEX_DTYPE)
+        self._selection = (self._all_rows, self._periods, self._first_skipped_day, self._all_rows)
+        """The arguments and the result of the last _select_rows."""
         if (problem := self._build_index()) and not self.index.size:
             raise InvalidInputError(problem)
 
+    @property
+    def index(self) -> NDArray[np.void]:
+        """One row per selected chat, in file order. `key` identifies the content. A change replaces it."""
+        return self._update_selection()
+
     def select_periods(self, periods: Periods) -> None:
-        """Restrict `index` to the chats of `periods`. An empty tuple selects every chat."""
-        self._periods, index = periods, self._all_rows
+        """Restrict `index` to the chats of `periods`. An empty tuple selects every chat.
+
+        The work is left to the next use of `index`, because the operator sees the duration of a load.
+        """
+        self._periods = periods
+
+    def _update_selection(self) -> NDArray[np.void]:
+        """It must also precede a change of `_all_rows`, to record their frequent openings."""
+        rows, periods, day = self._all_rows, self._periods, self._first_skipped_day
+        old_rows, old_periods, old_day, index = self._selection
+        if rows is not old_rows or (periods, day) != (old_periods, old_day):
+            index = self._select_rows(rows, periods, day)
+            self._selection = (rows, periods, day, index)
+        return index
+
+    def _select_rows(
+        self, rows: NDArray[np.void], periods: Periods, first_skipped_day: int | None
+    ) -> NDArray[np.void]:
+        index = rows
         if periods:
             days = [day for name in periods for day in parse_period(name).days]
             if invalid_lines := index["line_number"][index["creation_day"] == INVALID_DAY].tolist():
@@ -192,28 +215,25 @@ class ChatFile:
                     "no chat has a `created_at` in the job's periods (%s), so the client sends zeros",
                     ", ".join(periods),
                 )
-        elif self._first_skipped_day is not None:
-            index = index[index["creation_day"] < self._first_skipped_day]
-            if skipped_count := self._all_rows.size - index.size:
+        elif first_skipped_day is not None:
+            index = index[index["creation_day"] < first_skipped_day]
+            if skipped_count := rows.size - index.size:
                 logger.warning(
                     "skipped %s with a `created_at` in the future%s",
                     format_count(skipped_count, "chat", "chats"),
                     "" if index.size else ", so the client sends zeros",
                 )
-        frequent_openings = self._frequent_openings[periods, self._first_skipped_day]
+        frequent_openings = self._frequent_openings[periods, first_skipped_day]
         for (other_periods, day), openings in self._frequent_openings.items():
             # The selection of a later day includes the chats of each earlier one.
-            if other_periods == periods and day is not None and day < (self._first_skipped_day or 0):
+            if other_periods == periods and day is not None and day < (first_skipped_day or 0):
                 frequent_openings |= openings
         index["is_held_out"] = select_held_out_keys(index["held_out_key"], frequent_openings)
-        self.index = index
+        return index
 
     def skip_future_chats(self, is_skipping: bool) -> None:
         """Omit the chats from compute_budget_start on, for which a job without periods does not pay."""
-        day = compute_budget_start(time.time()).toordinal() if is_skipping else None
-        if day != self._first_skipped_day:
-            self._first_skipped_day = day
-            self.select_periods(self._periods)
+        self._first_skipped_day = compute_budget_start(time.time()).toordinal() if is_skipping else None
 
     def count_replied_chats(self) -> int:
         """The count depends on no chat's date."""
@@ -236,7 +256,7 @@ class ChatFile:
         except (OSError, InvalidInputError) as error:
             if self._all_rows.size:
                 logger.warning("the chat file is unreadable, so training stops until it changes: %s", error)
-                self.index = self._all_rows = self.index[:0].copy()
+                self._all_rows = self._update_selection()[:0].copy()
             self._signature, self._converted_content, self._indexed_prefix = _STALE_SIGNATURE, None, None
 
     def refresh_index_after_save(self) -> None:
@@ -305,6 +325,7 @@ class ChatFile:
 
         After an append, the rows of `_indexed_prefix` are kept, because a private round's time is fixed.
         """
+        self._update_selection()
         prefix, old_rows = self._indexed_prefix or (None, self._all_rows)
         order = old_rows["key"].argsort()
         known_keys, known_fields = old_rows["key"][order], old_rows[_CONTENT_FIELDS][order]
@@ -339,14 +360,14 @@ class ChatFile:
                 else:
                     problem = f"{self._path} has no chat with client_id {self._client_id!r}"
             self._converted_content = file.getvalue() if isinstance(file, io.BytesIO) else None
-        rows, prefix = np.frombuffer(values, _INDEX_DTYPE), LinePrefix(offset, line_number, crc32)
+        rows, prefix = np.frombuffer(values, INDEX_DTYPE), LinePrefix(offset, line_number, crc32)
         self._all_rows, self._scanned_offsets = rows, None
         is_appendable = self._converted_content is None and not error_count and line.endswith(b"\n")
         self._indexed_prefix = (prefix, rows) if offset and is_appendable else None
         self._failed_scan_count = 0
-        self.select_periods(self._periods)
+        index = self._update_selection()
         skipped.log_causes()
-        if np.count_nonzero(self.index["reply_count"]) == np.count_nonzero(self.index["is_held_out"]) > 0:
+        if np.count_nonzero(index["reply_count"]) == np.count_nonzero(index["is_held_out"]) > 0:
             logger.warning("every chat with a reply is held out, so training waits for more chats")
         if error_count:
             logger.warning("skipped %d invalid lines, the first: %s", error_count, first_error)
