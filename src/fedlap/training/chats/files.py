@@ -40,6 +40,7 @@ INDEX_DTYPE = np.dtype(
     [(name, np.int64) for name in ("key", "offset", "line_number", *_CONTENT_FIELDS, "is_held_out")]
 )
 """`is_held_out` is the result of select_held_out_keys, which is 0 for a trained chat."""
+_Selection = tuple[NDArray[np.void], Periods, int | None, NDArray[np.void]]
 _MAX_LOGGED_CAUSES, _MAX_LOGGED_NAMES = 5, 20
 _STALE_SIGNATURE = (0,)
 _MAX_READ_ATTEMPTS = 3
@@ -175,7 +176,7 @@ class ChatFile:
         self._frequent_openings = defaultdict[tuple[Periods, int | None], set[int]](set)
         """By `_periods` and `_first_skipped_day`: a job must not depend on chats that it does not pay for."""
         self._all_rows: NDArray[np.void] = np.empty(0, INDEX_DTYPE)
-        self._selection = (self._all_rows, self._periods, self._first_skipped_day, self._all_rows)
+        self._selection: _Selection = (self._all_rows, (), None, self._all_rows)
         """The arguments and the result of the last _select_rows."""
         if (problem := self._build_index()) and not self.index.size:
             raise InvalidInputError(problem)

@@ -75,6 +75,7 @@ class IsolatedEncoder:
         """A monotonic time with the same effect."""
         self.has_failed_start = False
         """Until the caller resets it, requests raise EncoderStartError without starting a process."""
+        self._has_started = False
         self._lock, self._is_closed, self._is_suspended = threading.Lock(), False, False
         self._pipe_thread = ThreadPoolExecutor(1, "fedlap-encoder")
         self._replies: dict[bytes, Future[Any]] = {}
@@ -155,7 +156,7 @@ class IsolatedEncoder:
             self._has_started = True
 
     def _start_process(self) -> None:
-        self._has_started: bool = False
+        self._has_started = False
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the encoder is closed")
