@@ -127,3 +127,11 @@ def test_nearly_full_disk_costs_one_start_per_round_and_no_chat(tmp_path):
 
     assert (example_counts, popen.call_count, count_examples(trainer)) == ([0, 0], 2, 3)
     trainer.unload_model()
+
+
+def test_chat_of_a_private_job_does_not_select_the_temporary_directory(tmp_path):
+    """The operator sees whether a later load fails in the cached directory."""
+    trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
+    with mock.patch.object(tempfile, "tempdir", None):
+        assert (count_examples(trainer), tempfile.tempdir) == (2, None)
+    trainer.unload_model()
