@@ -415,6 +415,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [new: after a suspension, a client's charge showed whether it had chats](r6-new-charge-depends-on-load.md)
 - [New: a client on a non-daemon thread died when the main thread ended](r6-new-client-dies-with-main-thread.md)
 - [new: a clock that was ahead once charges a job to later periods for good](r6-new-clock-jump-charges-later-periods.md)
+- [New: two threads that indexed a chat file duplicated its rows](r6-new-concurrent-indexing-duplicates-rows.md)
 - [New: a continuation's export was refused although its file kept the gain](r6-new-continuation-export-refused.md)
 - [new: continuing an unfinished chat held out trained chats (fixed, except for chats that 0.5.0 trained)](r6-new-continued-chat-holds-out-trained-chats.md)
 - [new: one flipped bit in a cache kept clients with short tasks from ever getting the model](r6-new-corrupt-cache-and-short-tasks.md)
@@ -467,6 +468,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: an emulated phone could start a late delivery after it was killed](r6-new-late-delivery-after-kill.md)
 - [New: a leader's salvage of a lost index blob deleted intact data](r6-new-leader-salvage.md)
 - [New: a blob lease kept the space that a submission or a commit needed](r6-new-lease-takes-needed-space.md)
+- [New: a private load's duration depended on the number of chats in the job's periods](r6-new-load-selects-chats.md)
 - [New: in a private job, a long chat shifted the client's upload times](r6-new-long-chat-delays-uploads.md)
 - [new: after every load, a long chat started at the same window](r6-new-long-chat-restarts-at-one-window.md)
 - [New: one flipped bit in a job's history blocked every backup, and every job after a restart](r6-new-lost-index-blob.md)
@@ -477,6 +479,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
 - [New: a private job on PyTorch reused the engine's pace, and trained a tenth of its steps](r6-new-other-model-reuses-pace.md)
 - [new: the printed step for the other party refused a file of MAC addresses](r6-new-other-party-file.md)
+- [New: the check before the tokenizer's start tested the wrong directory](r6-new-parent-checks-temporary-directory.md)
 - [A partial restore replaced an intact replica or backup](r6-new-partial-restore-deletes-intact-copy.md)
 - [new: a change of job after a restart deleted a partial base download](r6-new-paused-job-loses-partial-base.md)
 - [A paused job's blocks set the size of every link probe](r6-new-paused-job-sizes-probes.md)

@@ -7,7 +7,7 @@ needed Jinja ended the client. By reading, the tester also found that a private 
 **Cause.** `tempfile.gettempdir()` reports a full disk as ENOENT, which the client does not retry. `torch._dynamo` creates its cache directory in the middle of an
 import that cannot be repeated. The tokenizer's process needs a temporary directory to start, and its exit was attributed to the chat.
 
-**Fix.** `require_temporary_space` raises ENOSPC before PyTorch's import, before Jinja's load and before each start of the tokenizer's process. The cache directory is
+**Fix.** `require_temporary_space` raises ENOSPC before PyTorch's import and before Jinja's load. The tokenizer's process [reports its own failed start](r6-new-parent-checks-temporary-directory.md). The cache directory is
 created before the import. In a private job the error stays inside the dataset, which skips the chat for that round only, so no request or time depends on it.
 
 **Test.** `tests/training/test_full_temporary_directory.py`. Both scripts pass, the first also with a disk that is full before the client starts.
@@ -16,7 +16,5 @@ created before the import. In a private job the error stays inside the dataset, 
 Failing a private round instead of skipping the chat: with a read-only root, every round would send zeros at full cost.
 
 **Cost.** Unless `TORCHINDUCTOR_CACHE_DIR` is set, the client sets it to `torchinductor_uid_UID` in the temporary directory. Read-only temporary directories are reported as a full disk.
-
-**Limit.** A disk that fills between the check and the write of the tokenizer's process, about a second later, still drops that one chat until the next load.
 
 **Elsewhere.** The engine and the servers' spools use no temporary directory, and the kernel cache ignores failed writes. Commands exit with tempfile's message.
