@@ -13,6 +13,7 @@ from unittest import mock
 
 import pytest
 
+from fedlap.client.trainer import CallCancelledError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.training.backend_choice import BackendOptions
 from fedlap.training.trainer import ChatTrainer
@@ -134,4 +135,17 @@ def test_chat_of_a_private_job_does_not_select_the_temporary_directory(tmp_path)
     trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
     with mock.patch.object(tempfile, "tempdir", None):
         assert (count_examples(trainer), tempfile.tempdir) == (2, None)
+    trainer.unload_model()
+
+
+@pytest.mark.xfail(strict=True, reason="the parent checks the deadline only while it waits")
+def test_chats_are_not_skipped_beyond_the_deadline_after_a_failed_start(tmp_path):
+    _, trainer = load_private_trainer(tmp_path, "", "a", "b")
+    kill_encoder(trainer)
+    with fail_file_writes():
+        assert count_examples(trainer) == 0
+    trainer.set_step_timeout(-1)
+
+    with pytest.raises(CallCancelledError):
+        trainer.dataset._load_example(0)
     trainer.unload_model()
