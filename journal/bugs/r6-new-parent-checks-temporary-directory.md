@@ -13,7 +13,8 @@ later loads. The child chooses its own directory, and needs more than one byte.
 
 **Fix.** The check is gone. Each new process first answers an empty request, and an exit before that raises `EncoderStartError`, which skips the chat for that round only.
 After one failed start there is no other until the next round or evaluation: skipped chats are the least used, so they are drawn first, and a start for each would leave no time for plain chats.
+The skipping ends at the step's deadline.
 
-**Test.** The last three in `tests/training/test_full_temporary_directory.py`. The scripts of the earlier fix still pass.
+**Test.** The last four in `tests/training/test_full_temporary_directory.py`. The scripts of the earlier fix still pass.
 
 **Cost.** While the process cannot start, each round and evaluation with a chat that needs it spends the time of one start, within its fixed schedule.

@@ -138,7 +138,6 @@ def test_chat_of_a_private_job_does_not_select_the_temporary_directory(tmp_path)
     trainer.unload_model()
 
 
-@pytest.mark.xfail(strict=True, reason="the parent checks the deadline only while it waits")
 def test_chats_are_not_skipped_beyond_the_deadline_after_a_failed_start(tmp_path):
     _, trainer = load_private_trainer(tmp_path, "", "a", "b")
     kill_encoder(trainer)

@@ -88,7 +88,8 @@ class IsolatedEncoder:
         return float(sum(psutil.Process(self._process.pid).cpu_times()[:2]))
 
     def encode_windows(self, chat: Chat, segment: int) -> list[Example]:
-        if self.cancel_event.is_set():
+        # After a failed start each reply is immediate, so _wait_for_reply would never check the deadline.
+        if self.cancel_event.is_set() or (self.has_failed_start and time.monotonic() > self.deadline):
             raise CallCancelledError
         request = pickle.dumps((chat, segment))
         if request not in self._replies:
