@@ -30,7 +30,6 @@ async def list_roles_after_restart(seed, down_seconds, *, restarts_leader=False,
     return [role for role, _ in groupby(roles)]
 
 
-@pytest.mark.xfail(strict=True, reason="the replica reports `follower` before the leader counts it")
 @pytest.mark.parametrize(
     "options",
     [{}, {"restarts_leader": True}, {"write_delays": (0.5, 0.0)}, {"write_delays": (0.0, 0.5)}],

@@ -115,6 +115,8 @@ class Leadership:
         """The latest one that this leader has stored. Its exclusion decides whose replies count."""
         self._stage_index = 0
         """The index of this leader's first record with that exclusion."""
+        self._planned_exclusion = Exclusion()
+        """The latest that this leader has chosen. It precedes `_record.exclusion` by one local write."""
         self._heartbeat_replies: Replies = {}
         self._committed_index = 0
         self._has_progress = False
@@ -287,6 +289,7 @@ class Leadership:
         async with self._write_lock:
             while (exclusion := self._plan_exclusion()) != self._record.exclusion:
                 self._check_not_lost()
+                self._planned_exclusion = exclusion
                 record = replace(self._record, index=self._record.index + 1, exclusion=exclusion)
                 node_ids = ", ".join(exclusion.node_ids or self._record.exclusion.node_ids)
                 async with self._end_epoch_on_failure(record):
@@ -434,6 +437,7 @@ class Leadership:
 
         while True:
             sent_count, silent_count = self._confirmation_count, self._presence.silent_counts[peer_id]
+            excluded_ids = self._record.exclusion.node_ids + self._planned_exclusion.node_ids
             heartbeat = Heartbeat(
                 self.epoch,
                 self.lineage.id,
@@ -441,7 +445,7 @@ class Leadership:
                 self._committed_index,
                 self._has_progress,
                 self._presence.get_absence_counts(),
-                tuple(sorted(self._presence.stopped_ids.union(self._record.exclusion.node_ids))),
+                tuple(sorted(self._presence.stopped_ids.union(excluded_ids))),
             )
             if (reply := await self._send_heartbeat(peer_id, heartbeat)) is not None:
                 if self._presence.silent_counts[peer_id] - silent_count > MAX_REPLY_HEARTBEATS:

@@ -128,7 +128,7 @@ async def recover_replica(replica: Replica, broadcaster: Broadcaster) -> None:
             # A replica that restarts meanwhile founds another lineage, so this one needs a majority first.
             await asyncio.sleep(_FOUNDING_POLL_SECONDS)
         else:
-            replica.is_recovered = True
+            replica.finish_recovery()
             logger.info(
                 "recovered record %s of lineage %s, promised_epoch %d",
                 record.position,

@@ -38,6 +38,8 @@ PREFETCH_RETENTION_SECONDS = 120.0
 _PREFETCH_ERROR_SECONDS = 5.0
 """Much longer than the interval at which a leader repeats a Prefetch that it still needs."""
 _RECENT_STALL_COUNT = 8
+_ADMISSION_TIMEOUT_SECONDS = 5.0
+"""Longer than the timeout of a heartbeat to the previous process, plus a new connection to a near peer."""
 
 logger = logging.getLogger(__name__)
 
@@ -105,6 +107,8 @@ class Replica:
         """A leader's latest `absence_counts` and their time, so that a failover postpones no exclusion."""
         self.nonvoter_epoch: int | None = None
         """The epoch whose latest heartbeat had this replica in `nonvoter_ids`."""
+        self._admission_deadline: float | None = None
+        """The loop's time until which `is_voter` is false, while no heartbeat has confirmed the recovery."""
         self.heartbeat_count = 0
         self.leader_timeout_seconds = 0.0
         self.has_leader_progress = False
@@ -127,6 +131,9 @@ class Replica:
     @property
     def is_voter(self) -> bool:
         """Once this is true, another replica may stop. A leader that is silent here may still exclude it."""
+        deadline = self._admission_deadline
+        if deadline is not None and asyncio.get_running_loop().time() < deadline:
+            return False
         if self.leader_epoch is None:
             is_admitted = self.nonvoter_epoch is None or self.promised_epoch > self.nonvoter_epoch
         else:
@@ -169,6 +176,11 @@ class Replica:
         await self.recheck_blobs(())
         self._incarnation = secrets.token_hex(8)
 
+    def finish_recovery(self) -> None:
+        """The replica votes at once, but the leader may be excluding it for its absence."""
+        self.is_recovered = True
+        self._admission_deadline = asyncio.get_running_loop().time() + _ADMISSION_TIMEOUT_SECONDS
+
     async def reload_damaged_state(self) -> None:
         """A read error can be transient. Call this only while recovery is halted."""
         is_incomplete = self.has_damaged_state or self.known_commit == EMPTY_RECORD
@@ -200,6 +212,8 @@ class Replica:
                     self._observe_leader(epoch)
                     await self.store_promise(epoch)
                     self._require_member(epoch)
+                    if self.membership.get_epoch_owner(epoch) == self.membership.own_id:
+                        self._admission_deadline = None  # A leader receives no heartbeat.
                 case Accept(record, is_committed):
                     if record.epoch == self.catch_up_epoch:
                         raise UnavailableError(f"{self.membership.own_id} is copying an earlier record")
@@ -224,6 +238,10 @@ class Replica:
                     self.leader_timeout_seconds = timeout_seconds
                     self.absence_report = request.absence_counts, asyncio.get_running_loop().time()
                     self.nonvoter_epoch = epoch if self.membership.own_id in request.nonvoter_ids else None
+                    # A lagging replica may still be storing a record that excludes it.
+                    is_lagging = committed_index > 0 and self.record.position < (epoch, committed_index)
+                    if epoch == self.leader_epoch and self.nonvoter_epoch is None and not is_lagging:
+                        self._admission_deadline = None
                     self.has_leader_progress = has_progress and epoch == self.leader_epoch
                 case Resign(epoch, successor_id):
                     if epoch == self.leader_epoch:
