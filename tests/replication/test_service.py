@@ -63,7 +63,7 @@ async def find_leader(services):
 
     def get_accepted_leader():
         statuses = {service: service.get_status() for service in services}
-        leader_ids = {status.leader_id for status in statuses.values() if status.role != "recovering"}
+        leader_ids = {statuses[service].leader_id for service in services if service._replica.is_recovered}
         leaders = (service for service, status in statuses.items() if leader_ids == {status.node_id})
         return next(leaders, None)
 
