@@ -513,6 +513,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [New: a paused job could not be resumed because of a job that awaited it](r6-new-resumption-refused-for-successor.md)
 - [new: devices that `key-holder revoke` had revoked counted as clients with a full budget](r6-new-revoked-subjects-counted.md)
 - [new: the deletion of one chat ended a round's training on all later chats of the file](r6-new-rewritten-file-ends-round.md)
+- [New: a restarted replica reported `follower` before the leader counted it](r6-new-role-follower-too-early.md)
 - [New: a rolled-back replica restored a weaker policy, or deleted jobs](r6-new-rolled-back-settings.md)
 - [new: of two trusted roots with one subject, only the first enrolled devices](r6-new-roots-with-one-subject.md)
 - [New: a restore lost the later revocations if `certificate` was rotated after the backup](r6-new-rotation-after-backup.md)
