@@ -7,6 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.leader import Leader
+from fedlap.coordinator.state.store import StateStore
+from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.operations.cluster.changes import distrust_issuer, trust_issuer
 from fedlap.operations.cluster.provisioning import (
     get_node_directory,
@@ -39,6 +42,24 @@ async def deploy_settings(cluster, hosts, **changes):
         host.start_process()
         await asyncio.sleep(15)
         assert {item.code for item in (await cluster.diagnose()).problems} <= {"job_paused"}
+
+
+async def restart_together(cluster, role, leader_type, get_value, **changes):
+    """Return `get_value` of the next leader, at the time when it starts to serve."""
+    hosts, values, run = cluster.list_hosts(role), [], leader_type.run
+
+    async def record_and_run(leader, *arguments):
+        values.append(get_value(leader))
+        await run(leader, *arguments)
+
+    for host in hosts:
+        await cluster.kill_host(host)
+        update_node_settings(get_node_directory(cluster.directory, host.name), **changes)
+    with mock.patch.object(leader_type, "run", record_and_run):
+        for host in hosts:
+            host.start_process()
+        await asyncio.sleep(60)
+    return values[0]
 
 
 async def elect_leader(cluster, host):
@@ -176,6 +197,80 @@ def test_leader_expires_jobs_on_a_full_disk_once_a_majority_has_its_retained_job
         assert await submit_cancelled_jobs(cluster, []) == ["third"]
 
     check_schedule(run_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a query without a majority changes nothing")
+def test_leader_whose_retained_job_count_loses_its_majority_deletes_no_job():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10)
+        await deploy_settings(cluster, cluster.list_hosts("coordinator"), retained_job_count=1)
+        leader, deployed, stopped = list_leader_first(cluster, "coordinator")
+        await deploy_settings(cluster, [deployed], retained_job_count=100)
+        await cluster.kill_host(stopped)
+        await asyncio.sleep(15)
+        assert cluster.find_leader() is leader
+        assert await submit_cancelled_jobs(cluster, JOB_IDS) == JOB_IDS
+        stopped.start_process()
+
+    check_schedule(run_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the expiry waits behind the write")
+def test_a_write_that_waits_for_disk_space_does_not_block_the_expiry():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await submit_cancelled_jobs(cluster, JOB_IDS)
+        leader, *followers = cluster.list_hosts("coordinator")
+        await deploy_settings(cluster, [leader], retained_job_count=1)
+        await elect_leader(cluster, leader)
+        epoch, update_state = cluster.replicas[leader].get_status().promised_epoch, StateStore.update_state
+
+        async def block_in_epoch(store, *arguments):
+            if store._leadership.epoch == epoch:
+                await asyncio.Event().wait()
+            return await update_state(store, *arguments)
+
+        with (
+            mock.patch.object(DiskSpace, "is_any_disk_full", return_value=True),
+            mock.patch.object(StateStore, "update_state", block_in_epoch),
+        ):
+            await deploy_settings(cluster, followers, retained_job_count=1)
+            assert await submit_cancelled_jobs(cluster, []) == ["third"]
+
+    check_schedule(run_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the takeover's query times out")
+def test_distant_leader_expires_jobs_on_a_full_disk_before_it_serves():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await submit_cancelled_jobs(cluster, JOB_IDS)
+        with mock.patch.object(DiskSpace, "is_any_disk_full", return_value=True):
+            jobs = await restart_together(
+                cluster, "coordinator", Leader, lambda leader: leader.store.state.jobs, retained_job_count=1
+            )
+        assert [job.job_id for job in jobs] == ["third"]
+
+    check_schedule(run_schedule, site_round_trip_seconds=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the takeover's query times out")
+def test_distant_key_holders_that_restart_together_never_serve_their_former_policy():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await get_policy(cluster)
+        policy = await restart_together(
+            cluster,
+            "key-holder",
+            KeyHolderLeader,
+            lambda leader: leader.store.policy,
+            key_holder_policy=STRICT_POLICY,
+        )
+        assert policy == STRICT_POLICY
+
+    # A simulated connection needs three round trips, and a real one four of up to 0.5 s.
+    check_schedule(run_schedule, is_masked=True, policy=WEAK_POLICY, site_round_trip_seconds=0.7)
 
 
 async def roll_back_distrust(cluster, node_id):
