@@ -19,11 +19,22 @@ A coordinator deleted two finished jobs under `retained_job_count = 100`. Status
 - The strictest known policy. Budget periods have no order, and a replica with a former, stricter policy would pause permitted jobs.
 - Asking only while the leader's own policy differs from the record's. A leader that had missed the deployment then never saw the new majority, which a test showed.
 
+**A model tester of that fix** found three regressions and one gap. Each has a test, and its script passes.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `full_disks_never_expire_jobs` | The first restarted coordinator led without a majority for its count. Its later expiry waited behind a commit that needed the space | An expiry that waits 5 s within a term ends that term, and the next leader expires first |
+| `full_disks_at_distant_sites_never_expire_jobs` | The takeover's query of 0.5 s timed out | It has 5 s if the leader has surplus jobs |
+| `distant_key_holders_restart_with_former_policy` | The same with 2 s | It has 5 s |
+| `leader_keeps_retained_job_count_without_majority` | A query without a majority changed nothing | It now ends the deletions |
+
+The first version of the key holders' test passed without the fix, because the record had no policy yet.
+
 **Open.** Every node still trusts the keys and token providers of its own `credentials.toml`, and status does not compare aggregators. `test_rolled_back_node_refuses_the_token_of_a_former_provider` is an expected failure.
 Two of three replicas with the same former files are a majority, and cannot be told from a deployment.
 
 **Tests.** `tests/deterministic/test_shared_settings.py`. Both scripts pass.
 
-**Cost.** The key holders' leader sends each follower one request every 2 s, and so does a coordinators' leader with `retained_job_count`. With that setting, a takeover waits for one query, at most 0.5 s.
-A key holder's takeover waits at most 2 s, and only if its policy differs from the record's. A change of the policy takes one write, and the record has a new optional field.
+**Cost.** The key holders' leader sends each follower one request every 2 s, and so does a coordinators' leader with `retained_job_count`. With that setting, a takeover waits for one query, at most 0.5 s, or 5 s with surplus jobs.
+A key holder's takeover waits at most 5 s, and only if its policy differs from the record's. A change of the policy takes one write, and the record has a new optional field.
 Coordinators without a majority for the leader's count delete nothing.

@@ -50,8 +50,9 @@ from fedlap.transport.server import create_response, get_identity, read_message
 
 _LOST_INDEX_RETRY_SECONDS = 2.0
 _NO_AGGREGATOR_RETRY_SECONDS = 1.0
-# A later reply only postpones the expiry of jobs, so it must not delay the rounds.
+# Without surplus jobs, a later reply only postpones the limit, so it must not delay the rounds.
 _TAKEOVER_QUERY_TIMEOUT_SECONDS = 0.5
+_EXPIRY_TIMEOUT_SECONDS = 5.0
 _YOUNG_OBJECT_THRESHOLD = 10_000
 
 
@@ -154,7 +155,9 @@ class Coordinator:
         store = StateStore(leadership, self._blobs, state, self._node.verifier.is_revoked)
         quorum, self._retention.job_count = self._replication.settings, None
         apply_settings = functools.partial(self._apply_retention, store)
-        if self._node.config.retained_job_count is not None:
+        if list_expired_ids(state, self._node.config.retained_job_count):
+            await quorum.apply_majority(apply_settings)
+        elif self._node.config.retained_job_count is not None:
             await quorum.apply_majority(apply_settings, _TAKEOVER_QUERY_TIMEOUT_SECONDS)
         leader = Leader(self._node, leadership, store, self._blobs, self._registry, self._revocations)
         await run_until_first_exit(leader.run(self._terms.set_leader), quorum.follow_majority(apply_settings))
@@ -168,9 +171,19 @@ class Coordinator:
         self._retention.job_count = job_count
         # No submission, which otherwise applies the limit, may succeed on a full disk.
         if list_expired_ids(store.state, job_count) and await self._space.is_any_disk_full(store.state):
-            await store.update_state(
-                lambda state: expire_jobs(state, job_count, self._retention.list_named_ids())
+            await run_until_first_exit(
+                store.update_state(
+                    lambda state: expire_jobs(state, job_count, self._retention.list_named_ids())
+                ),
+                self._end_blocked_term(),
             )
+
+    async def _end_blocked_term(self) -> None:
+        """An expiry can wait behind a commit that needs its space. The next term expires jobs first."""
+        if self._terms.leader is None:
+            await asyncio.Event().wait()
+        await asyncio.sleep(_EXPIRY_TIMEOUT_SECONDS)
+        raise UnavailableError(f"the expiry of jobs did not end within {_EXPIRY_TIMEOUT_SECONDS:g} s")
 
     async def _load_revocations(self) -> Log[str] | None:
         payload = self._replication.get_payload()

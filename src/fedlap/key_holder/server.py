@@ -60,7 +60,6 @@ from fedlap.transport.server import create_response, get_identity, parse_index, 
 
 _MAX_REQUEST_SIZE_BYTES = 32 * 2**20
 _MAX_LOAD_RETRY_SECONDS = 10.0
-_TAKEOVER_QUERY_TIMEOUT_SECONDS = 2.0
 # Equally starved key holders must not replace each other after every few rounds.
 _MIN_HANDOVER_INTERVAL_SECONDS = 3600.0
 
@@ -194,7 +193,7 @@ class KeyHolder:
         await self._load_state(leader, leadership)
         quorum = self._replication.settings
         if leader.store.state.policy != self._policy.policy:
-            await quorum.apply_majority(apply_settings, _TAKEOVER_QUERY_TIMEOUT_SECONDS)
+            await quorum.apply_majority(apply_settings)
         log = await self._revocations.load_log(leader.store.state.revocation_log)
         self._owner = KeyHolderRevocations(
             self._receiver, log, leadership, leader.record_revocations, leader.wait_for_changes

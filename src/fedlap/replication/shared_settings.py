@@ -31,7 +31,7 @@ class SharedSettings(Message, frozen=True):
 
 
 ApplySettings = Callable[[SharedSettings], Awaitable[None]]
-"""It gets the settings of a majority after every query that finds one, also if they are unchanged."""
+"""It gets the settings of a majority after every query, or empty ones if there is no majority."""
 
 
 class _Votes:
@@ -47,8 +47,8 @@ class _Votes:
             self.has_majority.set()
 
     async def apply_majority(self, apply_settings: ApplySettings) -> None:
-        if self.has_majority.is_set():
-            await apply_settings(self._counts.most_common(1)[0][0])
+        settings = self._counts.most_common(1)[0][0]
+        await apply_settings(settings if self.has_majority.is_set() else SharedSettings())
 
 
 class SettingsQuorum:
@@ -69,7 +69,9 @@ class SettingsQuorum:
         """For ReplicaStatus.settings_digests."""
         self.route = web.get(SETTINGS_PATH, self._handle_request, roles=[node.config.role])
 
-    async def apply_majority(self, apply_settings: ApplySettings, timeout_seconds: float) -> None:
+    async def apply_majority(
+        self, apply_settings: ApplySettings, timeout_seconds: float = _QUERY_TIMEOUT_SECONDS
+    ) -> None:
         """For a takeover: do not wait for the replies that follow those of a majority."""
         votes = _Votes(self.own_settings, len(self._node.config.coordinators))
         async with self._node.http.clone() as http:
