@@ -78,6 +78,24 @@ def test_commits_resume_after_the_leader_restarts_beside_a_follower_that_cannot_
     assert not run_restart(cut_outgoing_to_peers, 0, restart, is_leader_restarted=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each leader measures the lag from zero")
+def test_an_election_does_not_hide_a_lagging_follower():
+    async def run_schedule(cluster):
+        leader, (impaired, healthy) = await start_job(cluster, "coordinator")
+        async with fail_downloads(cluster, impaired):
+            await wait_for_versions(cluster, 2)
+            async with faults.stop(cluster, leader):
+                pass
+            await asyncio.sleep(5.0)
+            assert set((await cluster.diagnose()).unsafe_restart_ids) == {leader.name, healthy.name}
+            async with faults.stop(cluster, healthy if cluster.find_leader() is leader else leader):
+                await asyncio.sleep(3.0)
+            await wait_for_versions(cluster, 2)
+
+    settings = Settings(rounds=100, train_seconds=PERIOD_SECONDS)
+    assert not run_simulation(run_schedule, 0, settings).checker.violations
+
+
 @pytest.mark.parametrize(
     ("condition", "fault", "missed_version_count"),
     [

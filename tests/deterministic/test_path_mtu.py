@@ -222,6 +222,23 @@ def test_unreachable_key_holder_leader_hands_over_beside_a_path_mtu_that_no_roun
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link without jumbo frames is no better")
+@pytest.mark.parametrize("role", ["coordinator", "aggregator"])
+def test_a_path_mtu_that_no_round_exceeds_disqualifies_no_successor(role):
+    async def run_schedule(cluster):
+        await cluster.start()
+        await cluster.wait_for_version(2)
+        senders, holders = cluster.list_hosts(role), cluster.list_hosts("key-holder")
+        cut_ends = (senders, [cluster.find_leader("key-holder")])
+        if role == "coordinator":
+            cut_ends = ([cluster.find_leader()], holders)
+        async with faults.drop_large_packets(cluster, senders, holders, 8500), faults.cut(cluster, *cut_ends):
+            await cluster.wait_for_version(4, 60)
+        await cluster.finish_job()
+
+    assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few small replies fit the stall timeout")
 def test_distant_key_holder_leader_that_receives_no_large_packets_hands_over():
     async def run_schedule(cluster):

@@ -164,6 +164,26 @@ def test_survivor_that_is_stopped_just_after_a_death_recovers(replica_count, lea
     assert not run_in_virtual_time(run_schedule())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe of the dead leader outlasts the stop")
+def test_survivor_that_is_stopped_after_a_silent_death_with_a_long_leader_timeout_recovers():
+    async def run_schedule(delay_seconds):
+        cluster, leader, machines = await start_cluster(3)
+        leader.participant._leadership.timeout_seconds = 5.0
+        await asyncio.sleep(2.0 + delay_seconds)
+        leader.process.kill()
+        cluster.blocked_links |= list_links(leader, machines)
+        await asyncio.sleep(0.5)
+        machines[-1].main_task.cancel()
+        assert await wait_until(machines[-1].main_task.done, 10.0)
+        replace_disk(machines[-1], machines[-1].image)
+        has_committed = await wait_for_commits(cluster, 30.0)
+        cluster.stop_machines()
+        return has_committed and not cluster.violations
+
+    # The delays cover every phase of the followers' link probes.
+    assert [index for index in range(10) if not run_in_virtual_time(run_schedule(index / 10))] == []
+
+
 @pytest.mark.parametrize("stopped_count", [1, 3])
 def test_stop_in_a_healthy_group_is_immediate_and_excludes_no_replica(stopped_count):
     async def run_schedule():
