@@ -48,12 +48,13 @@ The first fix left both out. In each case commits stopped for as long as the fau
 
 **Cost.** Another 9 KiB each way and one more round trip per padded link. A slow link's probe can last until its timeout. `ProbeRequest` has a new optional field.
 
-**Two regressions**, which a model tester found. Each has a test in the same file, and its script passes.
+**Three regressions**, which two model testers found. Each has a test in the same file, and its script passes.
 
 - `equal_jumbo_fault_rotates_leaders`: a follower's probe has half the timeout, so at some round trips only the leader reached a verdict, and followers with the same fault took turns as leader.
   If a link has failed on the 9 KiB, only one that has delivered them now counts as better. `LinkResult` has a new optional field.
 - `harmless_jumbo_limit_blocks_handover`: a leader discards a probe in which all its links failed, so a path MTU that no round exceeded hid an unreachable key holder leader.
-  If no follower does better, the leader now judges the probe without the 9 KiB.
+  A first fix judged that probe again without the 9 KiB, but the same limit still disqualified every successor (`jumbo_limit_still_blocks_handovers`).
+  The 9 KiB now count only in a probe in which nothing else has failed. So a lost jumbo frame goes undetected beside another failed link, as in 0.5.0.
 
 **Open.** A verdict needs a timeout of about 16 round trips, or 50 for jumbo frames, and the probe of the key holders has one stall timeout.
 `test_distant_key_holder_leader_that_receives_no_large_packets_hands_over`, with 0.15 s and rounds of 8 s, is expected to fail.

@@ -78,7 +78,6 @@ def test_commits_resume_after_the_leader_restarts_beside_a_follower_that_cannot_
     assert not run_restart(cut_outgoing_to_peers, 0, restart, is_leader_restarted=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each leader measures the lag from zero")
 def test_an_election_does_not_hide_a_lagging_follower():
     async def run_schedule(cluster):
         leader, (impaired, healthy) = await start_job(cluster, "coordinator")

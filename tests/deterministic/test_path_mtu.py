@@ -222,7 +222,6 @@ def test_unreachable_key_holder_leader_hands_over_beside_a_path_mtu_that_no_roun
     assert not run_simulation(run_schedule, 0, SETTINGS).checker.violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link without jumbo frames is no better")
 @pytest.mark.parametrize("role", ["coordinator", "aggregator"])
 def test_a_path_mtu_that_no_round_exceeds_disqualifies_no_successor(role):
     async def run_schedule(cluster):

@@ -164,7 +164,6 @@ def test_survivor_that_is_stopped_just_after_a_death_recovers(replica_count, lea
     assert not run_in_virtual_time(run_schedule())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a probe of the dead leader outlasts the stop")
 def test_survivor_that_is_stopped_after_a_silent_death_with_a_long_leader_timeout_recovers():
     async def run_schedule(delay_seconds):
         cluster, leader, machines = await start_cluster(3)

@@ -18,14 +18,23 @@ MAX_LAG_SECONDS = 10.0
 
 
 def can_store_record(
-    *, is_connected: bool, has_disk_error: bool, disk_stall_seconds: float, lag_seconds: float
+    *,
+    is_connected: bool,
+    has_disk_error: bool,
+    disk_stall_seconds: float,
+    lag_seconds: float,
+    has_record_of_epoch: bool,
 ) -> bool:
-    """Return whether a majority may depend on a recovered replica for the next record."""
+    """Return whether a majority may depend on a recovered replica for the next record.
+
+    Each leader measures `lag_seconds` from zero, so an earlier lag shows only in `has_record_of_epoch`.
+    """
     return (
         is_connected
         and not has_disk_error
         and disk_stall_seconds <= MAX_STALL_SECONDS
         and lag_seconds <= MAX_LAG_SECONDS
+        and has_record_of_epoch
     )
 
 

@@ -321,6 +321,7 @@ class Leadership:
                 has_disk_error=reply.has_disk_error,
                 disk_stall_seconds=reply.disk_stall_seconds,
                 lag_seconds=lags.get(peer_id, 0.0),
+                has_record_of_epoch=reply.position[0] == self.epoch,
             )
         ]
         return plan_next_stage(

@@ -152,8 +152,10 @@ class Participant:
     async def _watch_link(self) -> None:
         """Heartbeats use the leader's connections. A commit also needs those that a follower opens."""
         replica = self.replica
+
         while True:
-            await asyncio.sleep(LINK_PROBE_SECONDS if replica.unreachable_epoch is None else TICK_SECONDS)
+            is_healthy = replica.unreachable_epoch is None and not replica.has_failed_link_probe
+            await asyncio.sleep(LINK_PROBE_SECONDS if is_healthy else TICK_SECONDS)
             epoch, leader_id = replica.leader_epoch, self._get_remote_leader_id()
             # A new connection takes four round trips.
             round_trip_seconds = max(
@@ -162,12 +164,22 @@ class Participant:
             connection_seconds = 5 * min(round_trip_seconds, LINK_PROBE_SECONDS)
             timeout_seconds = max(LINK_PROBE_SECONDS, replica.leader_timeout_seconds, connection_seconds)
             timeout_seconds *= replica.lateness.timeout_factor
-            has_failed = leader_id is not None and not await try_request(
-                replica.network, leader_id, Query(), timeout_seconds
-            )
+            has_failed = leader_id is not None and not await self._probe_link(leader_id, timeout_seconds)
             replica.unreachable_epoch = epoch if has_failed else None
             if leader_id is not None and epoch == replica.leader_epoch:
                 replica.has_failed_link_probe = has_failed
+
+    async def _probe_link(self, leader_id: str, timeout_seconds: float) -> ReplicaState | None:
+        """A failed probe delays an exclusion, so the next one must not wait for a leader that is dead."""
+        replica, epoch = self.replica, self.replica.leader_epoch
+
+        async def wait_for_other_epoch() -> None:
+            await replica.changes.wait_until(lambda: replica.leader_epoch != epoch)
+
+        request = try_request(replica.network, leader_id, Query(), timeout_seconds)
+        if replica.has_failed_link_probe:
+            return await run_until_first_exit(request, wait_for_other_epoch())
+        return await request
 
     async def _keep_connections(self, peer_id: str) -> None:
         """A new connection takes three round trips, and an election uses several at once."""

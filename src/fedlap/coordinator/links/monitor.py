@@ -310,8 +310,6 @@ class LinkMonitor:
                 probe = await self._prober.probe_links(longer_request, {}, {})
             if probe.has_leader_failed():
                 await self._leadership.resign(cause, follower_id)
-        elif not (probe := probe.ignore_jumbo_frames()).has_leader_failed():
-            return probe
         else:
             # On a congested link, continuous probes would take the bandwidth of the seal.
             await asyncio.sleep(self._pool.latencies.compute_min_timeout())

@@ -69,14 +69,18 @@ class Probe:
         self, results: Mapping[Link, LinkResult], timeout_seconds: float, loaded_ids: Set[str] = frozenset()
     ) -> None:
         """A link with one of `loaded_ids` at an end competed with clients, so its failure proves nothing."""
-        self._results, self._timeout_seconds = results, timeout_seconds
+        self._links = results.keys()
         self.loaded_ids = loaded_ids
-        self.failed_links = {
-            link: item.error
+        failures = {
+            link: item
             for link, item in results.items()
             if item.error is not None and loaded_ids.isdisjoint(link)
         }
-        self._has_jumbo_failure = any(results[link].lacks_jumbo_reply for link in self.failed_links)
+        # A round may need no jumbo frame, so their loss counts only if nothing else explains its delay.
+        self._needs_jumbo_frames = bool(failures) and all(x.lacks_jumbo_reply for x in failures.values())
+        self.failed_links = {
+            link: item.error or "" for link, item in failures.items() if not self.has_passed(item)
+        }
         self.healthy_links = {
             link
             for link, item in results.items()
@@ -84,20 +88,11 @@ class Probe:
         }
 
     def has_passed(self, result: LinkResult) -> bool:
-        """A link is better than one that drops jumbo frames only if it has delivered one."""
-        return result.error is None and not (self._has_jumbo_failure and result.lacks_jumbo_reply)
-
-    def ignore_jumbo_frames(self) -> "Probe":
-        """Return the probe as if it had ended before its largest padded request."""
-        results = {
-            link: LinkResult(item.seconds) if item.lacks_jumbo_reply else item
-            for link, item in self._results.items()
-        }
-        return Probe(results, self._timeout_seconds, self.loaded_ids)
+        return not self._needs_jumbo_frames if result.lacks_jumbo_reply else result.error is None
 
     def has_leader_failed(self) -> bool:
         """Return whether every link of the leader failed. It is at fault if a follower's links work."""
-        return all(link in self.failed_links for link in self._results if link[0] == LEADER_ID)
+        return all(link in self.failed_links for link in self._links if link[0] == LEADER_ID)
 
     def find_better_replica(self, target_id: str, excluded_ids: Collection[str] = ()) -> str | None:
         """Return a target that serves some source which `target_id` fails, and fails no other source."""

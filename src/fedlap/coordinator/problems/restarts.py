@@ -50,6 +50,7 @@ def list_unsafe_restart_ids(reports: Sequence[ReplicaReport]) -> tuple[str, ...]
             has_disk_error=bool(voter.disk_error),
             disk_stall_seconds=voter.disk_stall_seconds,
             lag_seconds=leader.peer_lag_seconds.get(voter.node_id, 0.0),
+            has_record_of_epoch=voter.record_epoch >= leader.record_epoch,
         )
     ]
     is_safe = _tolerates_restart(storing_voters, len(reports))
