@@ -95,6 +95,24 @@ def test_an_election_does_not_hide_a_lagging_follower():
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no new connection fits the probe's timeout")
+def test_a_dead_replica_is_excluded_beside_a_follower_whose_round_trip_has_risen():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await asyncio.sleep(10.0)
+        leader = cluster.find_leader()
+        distant, dead = (host for host in cluster.list_hosts("coordinator") if host is not leader)
+        cluster.network.get_round_trip_seconds = lambda *hosts: 0.4 * (distant in hosts)
+        async with faults.cut(cluster, [distant], [leader, dead]):
+            await asyncio.sleep(5.0)  # The timeouts close the follower's connections.
+        await asyncio.sleep(10.0)
+        async with faults.kill(cluster, dead):
+            await asyncio.sleep(20.0)
+            assert cluster.replicas[distant].get_status().is_exclusion_complete
+
+    assert not run_simulation(run_schedule, 0, Settings()).checker.violations
+
+
 @pytest.mark.parametrize(
     ("condition", "fault", "missed_version_count"),
     [
