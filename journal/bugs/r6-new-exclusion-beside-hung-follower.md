@@ -25,8 +25,10 @@ A fault that has not reached those limits when the exclusion starts still halts 
 **The same halt without inodes.** The tester's lead was reproduced on real processes, with `follower_without_inodes_halts_commits`: an idle follower's probe writes in place, and checked only the free bytes.
 It now also needs a free inode, unless the file system reports no total. `test_disk_probe_fails_without_a_free_inode` shows it, and the script passes.
 
-**A model tester of the fix** found two more cases. Each has a test, and its script passes.
+**A model tester of the fix** found three more cases. Each has a test, and its script passes.
 
 - `failed_probe_outlasts_graceful_stop`, a regression. After a silent death, a second probe of the dead leader kept `has_failed_link_probe` set for another leader timeout, beyond the 8 s of a survivor's stop.
   A probe that follows a failure now ends when the leader is forgotten.
+- `higher_latency_blocks_exclusion`, a regression. After a round trip rose to 400 ms, no new connection fitted the probe's 1 s, and only a reply raises that timeout.
+  A probe that follows a failure now has at least 2.5 s, so the end of a cut can show that much later.
 - `election_resets_follower_lag`. Each leader measures lags from zero, so status called a restart safe for 10 s after an election. A follower now also needs a record of the leader's epoch.

@@ -95,7 +95,6 @@ def test_an_election_does_not_hide_a_lagging_follower():
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no new connection fits the probe's timeout")
 def test_a_dead_replica_is_excluded_beside_a_follower_whose_round_trip_has_risen():
     async def run_schedule(cluster):
         await cluster.start_servers()

@@ -36,6 +36,7 @@ PROBE_PAUSE_RATIO = 4
 """A commit waits for a probe, so the pause after a slow one is this multiple of it, within those limits."""
 LINK_PROBE_SECONDS = 1.0
 """The interval of a follower's requests to the leader, and their least timeout."""
+_MAX_SITE_ROUND_TRIP_SECONDS = 0.5
 _SPARE_CONNECTION_COUNT = 3
 _MAX_REPORTED_BLOBS = 3
 
@@ -152,7 +153,6 @@ class Participant:
     async def _watch_link(self) -> None:
         """Heartbeats use the leader's connections. A commit also needs those that a follower opens."""
         replica = self.replica
-
         while True:
             is_healthy = replica.unreachable_epoch is None and not replica.has_failed_link_probe
             await asyncio.sleep(LINK_PROBE_SECONDS if is_healthy else TICK_SECONDS)
@@ -161,6 +161,8 @@ class Participant:
             round_trip_seconds = max(
                 map(replica.network.get_round_trip_seconds, self._membership.peer_ids), default=0.0
             )
+            if replica.has_failed_link_probe:  # Only a reply would show that the round trip has risen.
+                round_trip_seconds = max(round_trip_seconds, _MAX_SITE_ROUND_TRIP_SECONDS)
             connection_seconds = 5 * min(round_trip_seconds, LINK_PROBE_SECONDS)
             timeout_seconds = max(LINK_PROBE_SECONDS, replica.leader_timeout_seconds, connection_seconds)
             timeout_seconds *= replica.lateness.timeout_factor
