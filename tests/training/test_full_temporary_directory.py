@@ -148,3 +148,18 @@ def test_chats_are_not_skipped_beyond_the_deadline_after_a_failed_start(tmp_path
     with pytest.raises(CallCancelledError):
         trainer.dataset._load_example(0)
     trainer.unload_model()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the skipped chat stays the least used")
+def test_a_skipped_chat_does_not_open_every_later_round(tmp_path):
+    """A failed start can use up a short round."""
+    trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
+    with fail_file_writes():
+        assert count_examples(trainer) == 1
+    with fail_file_writes(), mock.patch.object(subprocess, "Popen", wraps=subprocess.Popen) as popen:
+        for seed in range(4):
+            trainer.dataset.start_round(seed)
+            assert trainer.dataset.draw_batch(1)
+
+    assert popen.call_count < 4
+    trainer.unload_model()
