@@ -12,9 +12,14 @@
 later loads. The child chooses its own directory, and needs more than one byte.
 
 **Fix.** The check is gone. Each new process first answers an empty request, and an exit before that raises `EncoderStartError`, which skips the chat for that round only.
-After one failed start there is no other until the next round or evaluation: skipped chats are the least used, so they are drawn first, and a start for each would leave no time for plain chats.
+After one failed start there is no other until the next round or evaluation: a start for each would leave no time for plain chats.
 The skipping ends at the step's deadline.
 
-**Test.** The last four in `tests/training/test_full_temporary_directory.py`. The scripts of the earlier fix still pass.
+A second model tester found that a skipped chat stayed the least used, so its failed start opened every round, and emptied most rounds of 1 s (`failed_start_empties_plain_updates`). A skip now counts as a draw.
+
+**Open.** That script still fails, with steps in 6 of its last 8 rounds instead of 2, because each pass over the chats waits for one start. `test_a_repeated_failed_start_leaves_a_short_step_its_plain_chat` is an expected failure.
+A backoff was not tried: a client whose chats all need Jinja would then pay for empty rounds after the disk has space again.
+
+**Test.** Five tests in `tests/training/test_full_temporary_directory.py`. The scripts of the earlier fix still pass.
 
 **Cost.** While the process cannot start, each round and evaluation with a chat that needs it spends the time of one start, within its fixed schedule.

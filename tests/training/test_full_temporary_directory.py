@@ -150,7 +150,6 @@ def test_chats_are_not_skipped_beyond_the_deadline_after_a_failed_start(tmp_path
     trainer.unload_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the skipped chat stays the least used")
 def test_a_skipped_chat_does_not_open_every_later_round(tmp_path):
     """A failed start can use up a short round."""
     trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
@@ -163,3 +162,14 @@ def test_a_skipped_chat_does_not_open_every_later_round(tmp_path):
 
     assert popen.call_count < 4
     trainer.unload_model()
+
+
+@pytest.mark.xfail(strict=True, raises=CallCancelledError, reason="a step waits for each further start")
+def test_a_repeated_failed_start_leaves_a_short_step_its_plain_chat(tmp_path):
+    trainer = load_trainer(tmp_path, PrivacyPolicy(min_sum_size=2))
+    with fail_file_writes(), contextlib.ExitStack() as stack:
+        stack.callback(trainer.unload_model)
+        assert count_examples(trainer) == 1
+        trainer.dataset.start_round(0)
+        trainer.set_step_timeout(0.01)
+        assert len(trainer.dataset.draw_batch(2)) == 1

@@ -174,7 +174,8 @@ class ClientDataset:
             return None
         try:
             examples = self._encoder.encode_windows(chat, int(segment["segment"]))
-        except EncoderStartError as error:  # example_count stays, so the next round draws the segment again.
+        except EncoderStartError as error:  # example_count stays, so the next pass draws the segment again.
+            segment["draw_count"] += 1  # As the least used one, it would precede all others in every round.
             self._encoder.skipped_replies.record_cause(str(error), chat.line_number)
             return None
         segment["example_count"] = count = len(examples)
