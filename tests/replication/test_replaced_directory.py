@@ -20,8 +20,11 @@ from fedlap.replication.service import LeadershipLostError, ReplicationService
 from fedlap.replication.state_files import COMMITTED_FILE_NAME, RECORD_FILE_NAME, read_record, write_record
 from fedlap.replication.storage import commit_file, damaged_blobs, garbage, own_directory, scrub
 from fedlap.replication.storage.blob_graph import Links
+from fedlap.replication.storage.disk import FileDisk
 from fedlap.runtime.node import open_node
+from fedlap.runtime.revocations.store import RevocationStore
 from fedlap.runtime.server import serve_routes
+from fedlap.security.machines import MachineList
 from fedlap.storage import durable
 from fedlap.storage.blobs import BlobStore, compute_file_digest
 from tests.replication.test_service import end_grace, find_leader, run_services
@@ -216,6 +219,30 @@ def test_record_without_a_lineage_id_is_not_overwritten_after_an_upgrade(tmp_pat
     with pytest.raises(OSError, match="was replaced"):
         directory.write_record(own_record, RECORD_FILE_NAME)
     assert read_record(tmp_path) == copied_record
+
+
+@pytest.mark.xfail(strict=True, reason="each write creates the missing parents of its path")
+@pytest.mark.parametrize("operation", ["repair", "promise", "record", "revocations"])
+async def test_write_does_not_recreate_a_moved_directory(tmp_path, monkeypatch, operation):
+    """The second `mv` of a swap would move the other data directory into the recreated one."""
+    (directory := tmp_path / "data").mkdir()
+    (directory / "lock").touch()
+    disk = FileDisk(directory, damaged_blobs.ReplicaBlobStore(directory / "blobs"), has_peers=False)
+    store = RevocationStore(directory / "revocations", None, MachineList())
+    record = Record(1, 1, (), b"state")
+    operations = {
+        "repair": lambda: disk.repair_state(1, record),
+        "promise": lambda: disk.write_promise(1),
+        "record": lambda: disk.write_record(record),
+        "revocations": lambda: asyncio.to_thread(store._write_files, []),
+    }
+    # The move follows a successful check of the ownership.
+    monkeypatch.setattr(disk.own_directory, "require_ownership", Mock())
+    directory.rename(tmp_path / "former")
+
+    with pytest.raises(FileNotFoundError):
+        await operations[operation]()
+    assert not directory.exists()
 
 
 async def test_record_of_a_write_that_failed_after_its_rename_is_overwritten(tmp_path, monkeypatch):
