@@ -306,7 +306,14 @@ async def test_status_names_a_dead_key_holder_and_aggregators_cannot_read_master
         await run_in_thread("key-holder", "renew", *directory_option)
         cluster.start_node("key-holder-1")
         await cluster.wait_until_ready()
-        assert (await run_in_thread("cluster", "status")).exit_code == 0
+
+        async def get_status_after_range_checks():
+            """An upload that arrived during the outage stays unchecked until the aggregator's next retry."""
+            result = await run_in_thread("cluster", "status")
+            return None if "await the key holders' range check" in result.stdout else result
+
+        result = await wait_until(get_status_after_range_checks, 30.0)
+        assert result.exit_code == 0, result.stdout
 
 
 async def test_cluster_starts_and_renews_after_its_operator_subject_is_revoked(tmp_path, run_in_thread):
