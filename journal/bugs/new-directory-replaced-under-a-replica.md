@@ -31,3 +31,7 @@ Keeping every replaced file was rejected, because key holders must delete keys a
 
 **An emptied directory,** which the same tester tried, is still the replica's own. It got its record back, but never its blobs, because only a start created `blobs/`. The scrubber now does.
 `running_replica_refills_its_emptied_data_directory` in `tests/replication/test_service.py` times out without that, and the script passes.
+
+**A moved directory was recreated,** which failed one CI run between the two renames of a swap. Writes created the missing parents of their paths: state files and `blobs/` just after the check of the inode, and revocation lists without that check.
+An operator's second `mv` would have landed inside the new directory. These writes now fail instead, so a node whose data directory was deleted saves no revocations until it restarts.
+All four cases of `test_write_does_not_recreate_a_moved_directory` failed before.

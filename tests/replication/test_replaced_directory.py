@@ -221,7 +221,6 @@ def test_record_without_a_lineage_id_is_not_overwritten_after_an_upgrade(tmp_pat
     assert read_record(tmp_path) == copied_record
 
 
-@pytest.mark.xfail(strict=True, reason="each write creates the missing parents of its path")
 @pytest.mark.parametrize("operation", ["repair", "promise", "record", "revocations"])
 async def test_write_does_not_recreate_a_moved_directory(tmp_path, monkeypatch, operation):
     """The second `mv` of a swap would move the other data directory into the recreated one."""

@@ -69,9 +69,11 @@ def write_record(
     record: Record,
     file_name: str = RECORD_FILE_NAME,
     before_rename: Callable[[], None] | None = None,
+    *,
+    creates_parents: bool = True,
 ) -> None:
     content = _RecordFile(format_version=4, **msgspec.structs.asdict(record))
-    _write_file(data_directory / file_name, content, before_rename)
+    _write_file(data_directory / file_name, content, creates_parents, before_rename)
 
 
 def read_promise(data_directory: Path) -> int:
@@ -80,17 +82,25 @@ def read_promise(data_directory: Path) -> int:
     return 0 if content is None else content.epoch
 
 
-def write_promise(data_directory: Path, epoch: int) -> None:
-    _write_file(data_directory / PROMISE_FILE_NAME, _PromiseFile(epoch=epoch))
+def write_promise(data_directory: Path, epoch: int, *, creates_parents: bool = True) -> None:
+    _write_file(data_directory / PROMISE_FILE_NAME, _PromiseFile(epoch=epoch), creates_parents)
 
 
 def _compute_checksum(content: _PromiseFile) -> str:
     return compute_digest(encode_message(msgspec.structs.replace(content, checksum="")))
 
 
-def _write_file(path: Path, content: _PromiseFile, before_rename: Callable[[], None] | None = None) -> None:
+def _write_file(
+    path: Path, content: _PromiseFile, creates_parents: bool, before_rename: Callable[[], None] | None = None
+) -> None:
     content.checksum = _compute_checksum(content)
-    write_file_durably(path, encode_message(content), mode=SECRET_FILE_MODE, before_rename=before_rename)
+    write_file_durably(
+        path,
+        encode_message(content),
+        mode=SECRET_FILE_MODE,
+        before_rename=before_rename,
+        creates_parents=creates_parents,
+    )
 
 
 def _read_file(path: Path, file_type: type[_FileT]) -> _FileT | None:

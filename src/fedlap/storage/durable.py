@@ -29,11 +29,12 @@ def sync_files(paths: Collection[Path]) -> None:
         sync_directory(directory)
 
 
-def create_directory_durably(path: Path) -> None:
-    """Create `path` and its missing parents, and sync each new directory entry."""
+def create_directory_durably(path: Path, *, creates_parents: bool = True) -> None:
+    """Create `path` and, if `creates_parents`, its missing parents, and sync each new directory entry."""
     if not path.is_dir():
         path = Path(os.path.realpath(path))  # It may be a dangling symbolic link.
-        create_directory_durably(path.parent)
+        if creates_parents:
+            create_directory_durably(path.parent)
         path.mkdir(0o775, exist_ok=True)  # Whatever the umask, other users must not replace its files.
         sync_directory(path.parent)
 
@@ -44,10 +45,16 @@ def create_private_file(path: Path) -> BinaryIO:
 
 
 def write_file_durably(
-    path: Path, data: bytes, *, mode: int = 0o644, before_rename: Callable[[], None] | None = None
+    path: Path,
+    data: bytes,
+    *,
+    mode: int = 0o644,
+    before_rename: Callable[[], None] | None = None,
+    creates_parents: bool = True,
 ) -> None:
     """Replace `path` atomically: after a crash it holds either its previous content or `data`."""
-    create_directory_durably(path.parent)
+    if creates_parents:
+        create_directory_durably(path.parent)
     replace_file(path, data, mode=mode, before_rename=before_rename)
     sync_directory(path.parent)
 

@@ -93,7 +93,8 @@ class FileDisk:
         return False
 
     async def write_promise(self, epoch: int) -> None:
-        await self._run_blocking(self._guard_write(state_files.write_promise, epoch))
+        write_file = functools.partial(state_files.write_promise, creates_parents=False)
+        await self._run_blocking(self._guard_write(write_file, epoch))
 
     async def write_record(self, record: Record) -> None:
         await self._run_blocking(
@@ -128,7 +129,11 @@ class FileDisk:
 
     async def repair_state(self, promised_epoch: int, record: Record) -> None:
         """Rewrite the files that no longer hold these values, and recreate a deleted directory of blobs."""
-        await self._run_blocking(self._guard_write(lambda _: create_directory_durably(self._blobs.directory)))
+        await self._run_blocking(
+            self._guard_write(
+                lambda _: create_directory_durably(self._blobs.directory, creates_parents=False)
+            )
+        )
         stored_epoch = await self._read_file(state_files.read_promise)
         if stored_epoch is None or max(stored_epoch, record.epoch) < promised_epoch:
             await self.write_promise(promised_epoch)

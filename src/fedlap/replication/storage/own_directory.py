@@ -56,7 +56,8 @@ class OwnDirectory:
                 own_records.append(record)
 
         self.require_ownership()
-        state_files.write_record(self._path, record, file_name, verify_replaced_file)
+        # If the directory is moved after this check, the write must not recreate it.
+        state_files.write_record(self._path, record, file_name, verify_replaced_file, creates_parents=False)
         own_records[:] = [record]
 
     def require_ownership(self) -> None:

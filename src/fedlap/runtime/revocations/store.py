@@ -165,11 +165,11 @@ class RevocationStore:
 
     def _write_files(self, chunks: list[VerifiedChunk]) -> None:
         """A file is deleted only after those that replace it are durable."""
-        create_directory_durably(self._directory)
+        create_directory_durably(self._directory, creates_parents=False)
         contents = {self._directory / f"{chunk.chunk_id}.json": chunk.content for chunk in chunks}
         for path in sorted(contents.keys() - self._saved_paths):
             data = encode_message(_ChunkFile(lists=(contents[path],)))
-            write_file_durably(path, data, mode=SECRET_FILE_MODE)
+            write_file_durably(path, data, mode=SECRET_FILE_MODE, creates_parents=False)
             self._saved_paths.add(path)
         for path in sorted(self._saved_paths - contents.keys()):
             path.unlink(missing_ok=True)
