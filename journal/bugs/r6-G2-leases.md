@@ -163,3 +163,31 @@ The healthy job's longest commit gap is over 30 s longer in none. A full revert 
 
 **Open.** An evaluation with a hung client keeps its finished ones for 300 s, and `hung_evaluation_gets_replacement` did not end in the 200 s observed.
 `test_an_evaluation_with_a_hung_client_releases_its_finished_ones` and `test_an_evaluation_exchanges_a_finished_client_to_replace_a_hung_one` are the expected failures.
+
+## A term that ended before the replacement, and one that refused work extended
+
+**Found by** two tests of `tests/deterministic/test_allocation.py`, after an unrelated write had shifted their schedules. Both causes are older. Neither was run on real processes.
+
+**Hung members** (`test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job[hung_round]`). A round replaces a member after 10 periods, which is 100 s before the first paces. The term ended 60 s after the replacements' loads.
+The job was therefore blocked within seconds of the replacement, and lost the clients that it had not been allowed to use. The test had passed by that margin.
+A term now starts its timeout only after that of the round's first members, if the round has an update, and the ready clients reach `min_updates` and include a non-member. Later members' timeouts do not count, so the term stays bounded.
+
+**Invalid updates** (`test_every_viable_job_finishes_among_random_jobs_and_clients[16]`). Every update of a job was refused, but restarted and new clients repeated their steps, and each step counted as progress. A term with a timeout of 120 s lasted 407 s, while the viable job waited for its retry.
+Once a round has refused the values of `min_updates` updates and accepted none, later loads and steps no longer extend the term.
+
+| Test | Seeds | Failures before | After |
+|---|---|---|---|
+| Hung members | 0 to 7 | 7 | 0 |
+| Random jobs | 12 to 36 | 1 | 0 |
+
+**Further tests.** `test_replacements_wait_until_the_first_timeout` and `test_steps_do_not_extend_the_term_of_a_job_with_only_invalid_updates`.
+
+**Failed attempt.** Without the condition of one update, members with steps above 100 s were replaced just before they ended: `test_a_slow_job_starts_beside_a_healthy_one[10-slow_step]` failed for seeds 0 to 5. A shorter member timeout was not tried, for the same reason.
+
+**Unchanged.** A first round without any update cannot tell slow members from hung ones, so its term can end before their replacement. Seed 3 of that slow test misses its 180 s, as before.
+
+**Cost.** No format or protocol changed.
+
+- If the replacements hang too, the job keeps its minimum for up to 10 periods and one job timeout after the round became the oldest: 160 s in an unmeasured round.
+- If one member is fast and the other clients need over 10 periods, the replacement restarts the slow steps, as in a job that runs alone.
+- If a round's first `min_updates` updates are all invalid, a valid one must arrive within one job timeout. Otherwise the job is blocked, and needs a retry if another job takes its clients.

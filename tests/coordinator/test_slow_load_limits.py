@@ -82,6 +82,17 @@ def test_the_first_load_has_its_whole_timeout_after_a_moving_download(download_s
     assert lease.blocked_at == download_seconds + 300
 
 
+@pytest.mark.parametrize(("invalid_since", "expected"), [(1000, None), (100, 161)])
+def test_steps_do_not_extend_the_term_of_a_job_with_only_invalid_updates(invalid_since, expected):
+    client = InvitedClient("client", CheckIn("job"), 0.0, 5.0, 0.0, 0.0, load_seconds=1.0)
+    (lease := Lease(JobActivity(timeout_seconds=30, latest_version=0), 0.0)).start_term(0.0)
+    for now in range(400):
+        client.worked_at, is_invalid = now, now >= invalid_since
+        activity = JobActivity(timeout_seconds=30, latest_version=0, has_only_invalid_updates=is_invalid)
+        lease.record_activity(activity, [client], now)
+    assert lease.blocked_at == expected
+
+
 def test_an_urgent_job_whose_first_loads_hang_takes_another_job_s_surplus():
     fleet = ModelFleet(8, random.Random(0))
     background = fleet.add_job(min_count=2, cohort_size=8)

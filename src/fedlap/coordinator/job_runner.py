@@ -158,8 +158,10 @@ class JobRunner:
             _MIN_ACTIVITY_TIMEOUT_SECONDS,
         )
         readiness, update_count, is_uploading = invitations.readiness, 0, False
-        finished_ids = {client.client_id for client in readiness.ready}
-        active_ids = finished_ids.union(client.client_id for client in readiness.catching_up)
+        has_waiting_replacements = has_only_invalid_updates = False
+        ready_ids = {client.client_id for client in readiness.ready}
+        finished_ids = set(ready_ids)
+        active_ids = ready_ids.union(client.client_id for client in readiness.catching_up)
         if open_rounds:
             finished_ids &= {key for item in open_rounds for key in item.progress.delivered_ids}
         for item in open_rounds:
@@ -167,11 +169,14 @@ class JobRunner:
         for oldest in open_rounds[:1]:
             update_count = min(len(oldest.progress.delivered_ids), min_updates)
             possible_count = len(active_ids.union(oldest.progress.delivered_ids))
+            refusal_counts = self._pool.count_refusals(self.job_id, oldest.number)
+            has_only_invalid_updates = update_count == 0 and refusal_counts.get("values", 0) >= min_updates
+            has_waiting_replacements = oldest.has_waiting_replacements(ready_ids, get_time())
             is_uploading = (
                 self._pool.has_advancing_upload(self.job_id, oldest.number, timeout_seconds)
                 and update_count < min_updates <= possible_count + max(oldest.progress.active_upload_count, 1)
                 and scheduler.outage is None
-                and sum(self._pool.count_refusals(self.job_id, oldest.number).values()) < min_updates
+                and sum(refusal_counts.values()) < min_updates
             )
         lagging_clients = (*readiness.catching_up, *readiness.stalled)
         return JobActivity(
@@ -183,6 +188,8 @@ class JobRunner:
             has_finished_client=bool(finished_ids),
             is_idle=len(readiness.ready) >= min_updates and not (lagging_clients or open_rounds),
             is_uploading=is_uploading,
+            has_waiting_replacements=has_waiting_replacements,
+            has_only_invalid_updates=has_only_invalid_updates,
             has_outage=scheduler.outage is not None,
             is_evaluation=self.chain.descriptor.spec.kind == "evaluation",
         )

@@ -46,6 +46,10 @@ class JobActivity:
     """It has min_updates ready clients and no lagging one, but no open round."""
     is_uploading: bool = False
     """An update that the oldest open round needs has advanced within timeout_seconds."""
+    has_waiting_replacements: bool = False
+    """The oldest open round has an update and enough ready clients, but its first members keep them out."""
+    has_only_invalid_updates: bool = False
+    """The oldest open round has refused the values of min_updates updates, and has accepted no update."""
     has_outage: bool = False
     """The servers accept no update, so a retry would be useless."""
     is_evaluation: bool = False
@@ -78,6 +82,8 @@ class Lease:
         self._invited_before = now
         """The work of clients that were invited later needs a renewal."""
         self._renewal_count = 0
+        self._invalid_since = math.inf
+        """The start of `has_only_invalid_updates`. Later loads and steps are no progress."""
         self._max_step_count = activity.completed_step_count
         self._was_preempted = False
         """Since the latest term expired."""
@@ -141,12 +147,14 @@ class Lease:
         )
         has_advanced = activity.completed_step_count > self._max_step_count
         self._max_step_count = max(self._max_step_count, activity.completed_step_count)
+        self._invalid_since = min(self._invalid_since, now) if activity.has_only_invalid_updates else math.inf
         if self._progress_at is None:
             return
-        if has_advanced or activity.is_uploading:
+        if has_advanced or activity.is_uploading or activity.has_waiting_replacements:
             self._progress_at = now
         if now > self._progress_at + self._job_timeout_seconds:
-            self._progress_at = max(self._progress_at, self._find_last_work_time(clients, now))
+            worked_at = min(self._find_last_work_time(clients, now), self._invalid_since)
+            self._progress_at = max(self._progress_at, worked_at)
         if now > self._progress_at + self._job_timeout_seconds:
             self._block_job(now)
 
