@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.retention import Retention
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.store import StateStore
 from fedlap.key_holder.leader import KeyHolderLeader
@@ -235,6 +236,33 @@ def test_a_write_that_waits_for_disk_space_does_not_block_the_expiry():
         ):
             await deploy_settings(cluster, followers, retained_job_count=1)
             assert await submit_cancelled_jobs(cluster, []) == ["third"]
+
+    check_schedule(run_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next leader does not know the submission")
+def test_a_slow_expiry_does_not_delete_a_job_that_a_submission_names():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await submit_cancelled_jobs(cluster, JOB_IDS)
+        leader, follower, _ = cluster.list_hosts("coordinator")
+        await deploy_settings(cluster, [leader], retained_job_count=1)
+        await elect_leader(cluster, leader)
+        epoch, update_state = cluster.replicas[leader].get_status().promised_epoch, StateStore.update_state
+
+        async def update_slowly(store, *arguments):
+            await asyncio.sleep(8.0)
+            return await update_state(store, *arguments)
+
+        with (
+            mock.patch.object(DiskSpace, "is_any_disk_full", return_value=True),
+            mock.patch.object(StateStore, "update_state", update_slowly),
+            mock.patch.object(Retention, "list_named_ids", return_value={"first"}),
+        ):
+            await deploy_settings(cluster, [follower], retained_job_count=1)
+            await asyncio.sleep(15)
+        assert cluster.replicas[leader].get_status().promised_epoch == epoch
+        assert await submit_cancelled_jobs(cluster, []) == ["first", "third"]
 
     check_schedule(run_schedule)
 
