@@ -476,6 +476,7 @@ One file per bug: who found it, how it showed, its cause, its fix and its test. 
 - [A backup without its record ignored the spare one](r6-new-missing-backup-record.md)
 - [new: a restore into a new cluster lost the revocations that only the aggregators had](r6-new-move-loses-later-revocations.md)
 - [new: after the move to a new cluster, its own operator.toml was revoked](r6-new-move-refused-the-operator.md)
+- [New: `retained_job_count` frees nothing on disks without inodes](r6-new-no-expiry-without-inodes.md)
 - [One client's queries of old rounds took an aggregator's event loop](r6-new-old-round-queries.md)
 - [New: a private job on PyTorch reused the engine's pace, and trained a tenth of its steps](r6-new-other-model-reuses-pace.md)
 - [new: the printed step for the other party refused a file of MAC addresses](r6-new-other-party-file.md)

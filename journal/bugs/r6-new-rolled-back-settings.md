@@ -28,6 +28,9 @@ A coordinator deleted two finished jobs under `retained_job_count = 100`. Status
 | `distant_key_holders_restart_with_former_policy` | The same with 2 s | It has 5 s |
 | `leader_keeps_retained_job_count_without_majority` | A query without a majority changed nothing | It now ends the deletions |
 
+That resignation was itself a regression (`resignation_deletes_submitted_origin`, by a third model tester): after a commit that was only slow, the next leader deleted the origin of a pending submission.
+The leader now stays while a submission names a job. `test_a_slow_expiry_does_not_delete_a_job_that_a_submission_names` shows it, and the script passes.
+
 The first version of the key holders' test passed without the fix, because the record had no policy yet.
 
 **Open.** Every node still trusts the keys and token providers of its own `credentials.toml`, and status does not compare aggregators. `test_rolled_back_node_refuses_the_token_of_a_former_provider` is an expected failure.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 from pathlib import Path
 
@@ -109,6 +110,21 @@ async def test_a_restart_applies_the_limit_on_a_full_disk(tmp_path, monkeypatch)
             assert await list_job_ids(operator) == (expected_ids[2:] if is_applied else expected_ids)
             assert ((await operator.read_audit_log())[-1].action == "expire") == is_applied
         assert not (is_applied and (directory / "data/reserve").exists())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the free bytes count")
+async def test_a_disk_without_inodes_counts_as_full(tmp_path, monkeypatch):
+    directory = get_node_directory(tmp_path, "coordinator-1")
+    async with run_servers(tmp_path) as operator:
+        for job_id in ("first", "second"):
+            await submit_tiny_job(operator, tmp_path / "model", SPEC, job_id)
+            await operator.control_job(job_id, "cancel")
+    update_node_settings(directory, retained_job_count=1)
+    status = os.statvfs_result((4096, 4096, *[2**20] * 3, 1000, 1, 1, 0, 255))
+    monkeypatch.setattr(os, "statvfs", lambda path: status)
+    profile = create_access_profile(tmp_path, "operator", "operator")
+    async with run_tasks([run_coordinator(directory)]), OperatorClient(profile, 120) as operator:
+        assert len(await list_job_ids(operator)) == 1
 
 
 def limit_disk(monkeypatch, directory, free_bytes):

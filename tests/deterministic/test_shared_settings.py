@@ -240,7 +240,6 @@ def test_a_write_that_waits_for_disk_space_does_not_block_the_expiry():
     check_schedule(run_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next leader does not know the submission")
 def test_a_slow_expiry_does_not_delete_a_job_that_a_submission_names():
     async def run_schedule(cluster):
         await cluster.start_servers()

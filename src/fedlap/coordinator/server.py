@@ -183,6 +183,8 @@ class Coordinator:
         if self._terms.leader is None:
             await asyncio.Event().wait()
         await asyncio.sleep(_EXPIRY_TIMEOUT_SECONDS)
+        while self._retention.list_named_ids():  # The next leader would not know to keep those jobs.
+            await asyncio.sleep(_EXPIRY_TIMEOUT_SECONDS)
         raise UnavailableError(f"the expiry of jobs did not end within {_EXPIRY_TIMEOUT_SECONDS:g} s")
 
     async def _load_revocations(self) -> Log[str] | None:
