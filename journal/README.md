@@ -2,7 +2,7 @@
 
 One file per design decision, with the options, the numbers and the wrong guesses. Designs that lost are
 runnable in [experiments/](experiments/). Current figures are in [docs/performance.md](../docs/performance.md).
-The [bugs found since release 0.3.0](bugs/README.md) have one file each.
+The [bugs found since release 0.3.0](bugs/README.md) have one file each, and one page lists the [unconfirmed leads](unconfirmed-leads.md).
 
 Commit 453799e is the reference for later measurements. It has the whole main job, the
 demo and the simulation; the README and the performance page were written after it.

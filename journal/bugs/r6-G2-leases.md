@@ -184,7 +184,7 @@ Once a round has refused the values of `min_updates` updates and accepted none, 
 
 **Failed attempt.** Without the condition of one update, members with steps above 100 s were replaced just before they ended: `test_a_slow_job_starts_beside_a_healthy_one[10-slow_step]` failed for seeds 0 to 5. A shorter member timeout was not tried, for the same reason.
 
-**Unchanged.** A first round without any update cannot tell slow members from hung ones, so its term can end before their replacement. Seed 3 of that slow test misses its 180 s, as before.
+**Unchanged.** A first round without any update cannot tell slow members from hung ones, so its term can end before their replacement. Seed 3 of that slow test misses its 180 s, as before, and is an expected failure.
 
 **Cost.** No format or protocol changed.
 

@@ -17,7 +17,7 @@ The remedy starts with the unreachable replicas, from the new field `possible_ho
 `test_status_with_a_lost_blob_advises_a_replacement_only_for_a_lost_machine_or_disk` in `tests/operations/test_diagnosis.py` shows it.
 
 That condition needed a fetch, which a recovering replica does not make, so a model tester lost a blob by following the advice (`recovering_replicas_advise_replacing_last_copy`).
-Status now always advises a replacement only for a lost machine or disk. `test_recovering_replicas_advise_a_replacement_only_for_a_lost_machine_or_disk` shows it, and four tests expect the new text.
+Status now always advises a replacement only for a lost machine or disk. `test_recovering_replicas_advise_a_replacement_only_for_a_lost_machine_or_disk` shows it, and four tests expect the new text, which a model tester found as strict.
 
 **Open.** If both coordinators restart before the rewrite, their terms also end without the 2 s delay of a lost index. That delay is not applied to `UnavailableError`, because it would slow the failover from a leader that cannot reach its peers.
 

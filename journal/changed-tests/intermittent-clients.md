@@ -28,7 +28,7 @@ None of these failed, with pauses of up to 2 s.
 **Cause.** Without `--basetemp`, pytest creates a numbered temporary directory, and deletes all unlocked ones but the last three between its last test and its summary.
 The three inner runs therefore deleted the files of up to three earlier test runs, within the outer test's watchdog. That matches the point of the delay, but the original failure's directories no longer exist.
 
-**Change.** Both tests pass a `--basetemp` below their `tmp_path`, and the default watchdog applies again. No assertion changed. No other test starts pytest.
+**Change.** Both tests pass a `--basetemp` below their `tmp_path`, and the default watchdog applies again. No assertion changed, which a model tester confirmed. No other test starts pytest.
 
 | The first test on two cores, one run each | Its two inner runs | Total |
 |---|---|---|

@@ -209,6 +209,15 @@ def test_two_jobs_exchange_the_clients_that_fail_in_only_one(seed, fault, client
 @pytest.mark.parametrize("delay", DELAYS)
 @pytest.mark.parametrize("client_count", [6, 10])
 def test_a_slow_job_starts_beside_a_healthy_one(client_count, delay, client_faults):
+    check_start_of_slow_job(client_count, delay, client_faults)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first round's slow members look hung")
+def test_a_job_with_slow_steps_starts_beside_a_healthy_one_in_another_schedule(client_faults):
+    check_start_of_slow_job(10, "slow_step", client_faults, seed=3)
+
+
+def check_start_of_slow_job(client_count, delay, client_faults, seed=0):
     async def run_schedule(cluster):
         await cluster.start_servers()
         await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=client_count)
@@ -218,7 +227,7 @@ def test_a_slow_job_starts_beside_a_healthy_one(client_count, delay, client_faul
         await cluster.wait_for_version(1, 1.8 * DELAY_SECONDS, OTHER_ID)
 
     client_faults |= {(index, OTHER_ID): delay for index in range(client_count)}
-    run_checked_simulation(run_schedule, client_count=client_count)
+    run_checked_simulation(run_schedule, seed, client_count=client_count)
 
 
 @pytest.mark.parametrize("delay", DELAYS)
