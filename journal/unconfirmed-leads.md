@@ -8,6 +8,9 @@ Model testers of the fixes after 0.5.0 left these. None has a script that repeat
 | Elections | Congested links cause a late election in about 1 of 20 seeds of `test_leader_and_aggregators_stay_once_congested_links_have_replaced_a_few_leaders`, so a shift of its schedule can fail it | Simulation only, with and without the latest fixes |
 | Replication | An idle follower with one or two free inodes permits an exclusion that it cannot store | Reading |
 | Replication | A replica that gets SIGTERM and then wins an election waits 60 s for a dead leader's stop hold | One tester's observation |
+| Revocations | After `data/revocations` is deleted under a running node, its earlier chunks may not be written again | One tester's observation |
+| Start | Four first starts on an overloaded machine had no leader for 90 s, three of them before the latest fixes | No logs were kept |
+| Allocation | Beside another job, one with a fast client and otherwise steps of 110 s committed nothing in 416 s | One run each, before and after the last change of the leases |
 | Settings | A replaced key holder's reply may count towards the majority for a policy | Reading |
 | Allocation | A client that keeps restarting may renew its job's lease without a limit | Reading |
 | Rounds | One job's unchecked uploads may mark every masked job as in an outage | Reading |

@@ -33,5 +33,7 @@ Keeping every replaced file was rejected, because key holders must delete keys a
 `running_replica_refills_its_emptied_data_directory` in `tests/replication/test_service.py` times out without that, and the script passes.
 
 **A moved directory was recreated,** which failed one CI run between the two renames of a swap. Writes created the missing parents of their paths: state files and `blobs/` just after the check of the inode, and revocation lists without that check.
-An operator's second `mv` would have landed inside the new directory. These writes now fail instead, so a node whose data directory was deleted saves no revocations until it restarts.
+An operator's second `mv` would have landed inside the new directory. These writes now fail instead, so a node whose data directory was deleted saves no revocations until that exists again.
 All four cases of `test_write_does_not_recreate_a_moved_directory` failed before.
+A model tester confirmed that cost (`deleted_aggregator_data_loses_revocation`): if every aggregator's directory is deleted, a revocation that follows a backup can be lost in its restore, as the guarantees state for lost disks.
+An aggregator's fleet sample still recreates its directory every 30 s (`fleet_sample_recreates_moved_directory`). It was left, because it ends that window, and only replicas promise to detect a swap.

@@ -166,7 +166,7 @@ The healthy job's longest commit gap is over 30 s longer in none. A full revert 
 
 ## A term that ended before the replacement, and one that refused work extended
 
-**Found by** two tests of `tests/deterministic/test_allocation.py`, after an unrelated write had shifted their schedules. Both causes are older. Neither was run on real processes.
+**Found by** two tests of `tests/deterministic/test_allocation.py`, after an unrelated write had shifted their schedules. Both causes are older. Only the first was run on real processes.
 
 **Hung members** (`test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job[hung_round]`). A round replaces a member after 10 periods, which is 100 s before the first paces. The term ended 60 s after the replacements' loads.
 The job was therefore blocked within seconds of the replacement, and lost the clients that it had not been allowed to use. The test had passed by that margin.
@@ -188,6 +188,8 @@ Once a round has refused the values of `min_updates` updates and accepted none, 
 
 **Cost.** No format or protocol changed.
 
-- If the replacements hang too, the job keeps its minimum for up to 10 periods and one job timeout after the round became the oldest: 160 s in an unmeasured round.
+- **An open regression,** which a model tester found with `hung_job_starves_healthy_job`. If the replacements hang too, in calls that never return, they are lost to their former job, which halted for over 220 s in 4 of 4 runs instead of 60 s.
+  With healthy replacements the urgent job committed after 126 s, and before not within 322 s. The leader cannot tell the cases apart before it assigns the round, so the fix was kept.
+  `test_an_urgent_job_with_one_working_client_leaves_a_healthy_job_its_minimum` is the expected failure.
 - If one member is fast and the other clients need over 10 periods, the replacement restarts the slow steps, as in a job that runs alone.
 - If a round's first `min_updates` updates are all invalid, a valid one must arrive within one job timeout. Otherwise the job is blocked, and needs a retry if another job takes its clients.

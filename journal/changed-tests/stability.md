@@ -23,4 +23,4 @@ and one sent 64 of 256 stripes in round 2. That test now fixes the width; its li
 and the simulator now starts that fault's time at the client's next load.
 
 **`test_status_names_a_dead_key_holder_and_aggregators_cannot_read_masters` failed once,** when it expected no problem as soon as the restarted key holder led. An upload that arrives during the outage awaits the aggregator's next retry of its range check,
-and status correctly reports that: for up to 0.6 s in 6 of 6 runs that killed the key holder directly after the pause. The test now waits up to 30 s for the end of that one problem. Any other still fails it at once.
+and status correctly reports that: for up to 0.6 s in 6 of 6 runs that killed the key holder directly after the pause. The test now waits up to 30 s for the end of that one problem. A model tester found that it then also ignored simultaneous problems, so it retries only while that is the only one.

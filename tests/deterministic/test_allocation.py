@@ -32,7 +32,7 @@ DELAY_SECONDS = 100
 
 @pytest.fixture
 def client_faults(monkeypatch):
-    """Return a dict from (client index, job id) to one of FAULTS or DELAYS, which the clients then have."""
+    """Return a dict from (client index, job id) to the fault or delay that the client then has."""
     faults, job_ids = {}, {}
 
     async def load_model(learner, job, *arguments, load_model=VirtualTimeLearner.load_model):
@@ -49,6 +49,9 @@ def client_faults(monkeypatch):
     async def train_round(learner, plan, train_round=VirtualTimeLearner.train_round):
         match faults.get((learner._settings.index, job_ids[learner])):
             case "hung_round":
+                await asyncio.Event().wait()
+            case "deadlocked_round":  # A call that ignores its cancellation also blocks the first job.
+                faults[learner._settings.index, JOB_ID] = "hung_round"
                 await asyncio.Event().wait()
             case "slow_step":
                 await asyncio.sleep(DELAY_SECONDS + learner._settings.index * 3)
@@ -189,6 +192,22 @@ def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fa
 
     client_faults |= {(index, OTHER_ID): fault for index in range(4, 8)}
     run_checked_simulation(run_schedule, client_count=8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replacements hang too, and never return")
+def test_an_urgent_job_with_one_working_client_leaves_a_healthy_job_its_minimum(client_faults):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        eligibility = {"index": AttributeRange(max=3)}
+        await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=4, eligibility=eligibility)
+        await cluster.start_clients()
+        await cluster.wait_for_version(5)
+        await cluster.start_concurrent_job(OTHER_ID, priority=100, min_updates=3, clients_per_round=3)
+        await asyncio.sleep(150)
+        await cluster.wait_for_version(cluster.checker.get_announced_version(JOB_ID) + 2, 120)
+
+    client_faults |= {(index, OTHER_ID): "deadlocked_round" for index in range(5)}
+    run_checked_simulation(run_schedule, client_count=6)
 
 
 @pytest.mark.parametrize("fault", FAULTS)
