@@ -1,6 +1,6 @@
 # What the fixes after 0.5.0 cost together
 
-**With 200 MB blocks, the servers need twice the CPU time per update: 0.71 s instead of 0.35 s, against a goal of 0.30 s.** With the small blocks of `uniform` they need 5% more, and every goal holds.
+**With 200 MB blocks, the servers need twice the CPU time per update: 0.71 s instead of 0.35 s, against a goal of 0.30 s.** With the small blocks of `uniform` they need 5% more, and every goal holds on a quiet host.
 That is for the dense updates of `large_blocks`. **With the main job's default updates in `real_scale`, they need 47% more, and `effective_ratio` rose from 1.185 to 1.232.**
 
 In each comparison, 52950b07 (0.5.0) and a commit with fixes ran alternately, three times each without a warm-up run, on an otherwise idle virtual machine with 32 AMD EPYC cores.
@@ -82,6 +82,18 @@ python benchmarks/run_scenarios.py uniform --key server_cpu_seconds_per_update -
 | Median commit, ms | | 231, 227, 222 | 260, 222, 213 | -2% |
 | Longest commit, ms | | 337, 320, 268 | 751, 296, 263 | -7% |
 | Host wait, s | | 0.6, 1.8, 0.1 | 38, 0.2, 0.1 | |
+
+A later comparison ran 309bb31c, which has all fixes. The host was busy during its last three runs, so the medians mix its effect with the code's. In the only quiet pair, the first, 309bb31c was no slower.
+
+| `uniform` | Goal | 52950b07 | 309bb31c | Change |
+|---|---|---|---|---|
+| `effective_ratio` | 1.02 | 1.012, 1.016, **1.029** | 1.011, **1.034, 1.021** | +0.005, within the old range |
+| `counted_work` | 0.99 | 1, 1, 0.9998 | 1, 0.9998, 0.9990 | -0.0002 |
+| `training_duty` | 0.97 | 0.999, 0.996, 0.993 | 0.998, 0.992, 0.995 | -0.001 |
+| Server CPU per update, ms | | 67.0, 62.8, 70.0 | 65.7, 77.6, 79.3 | +16% |
+| Median commit, ms | | 264, 237, 515 | 232, 577, 492 | +86%, within the old range |
+| Longest commit, ms | | 311, 515, 740 | 277, 943, 764 | +48% |
+| Host wait, s | | 1.1, 31, 403 | 0.9, 492, 363 | |
 
 An earlier comparison ran e0cc848d, which has the fixes of the clients' tensors and state, revocation, privacy statements, backups and aggregators. It lacks those of the range check, of downloads, of the allocation of clients and most of replication.
 
