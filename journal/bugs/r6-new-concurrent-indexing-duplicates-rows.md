@@ -8,3 +8,5 @@ finished in between, the appended lines were added to rows that already had them
 **Fix.** The prefix and its rows are one attribute, which is read once.
 
 **Test.** `test_concurrent_refresh_duplicates_no_row` in `tests/training/test_appended_chats.py`.
+
+**Cost.** No format or protocol changed. It was not timed, and the race was reproduced only in that test, not on separate processes.
