@@ -1,0 +1,1 @@
+"""The load of the coordinators' leader, with real coordinators and stub aggregators."""
