@@ -36,6 +36,7 @@ async def test_stale_answer_reaches_the_machine_although_its_operation_was_cance
 
     monkeypatch.setattr("fedlap.client.executor.Executor.execute", execute_operation)
     monkeypatch.setattr(client, "_feed_input", inputs.append)
+    monkeypatch.setattr(client, "_machine", Mock())
     client._run_action(ops.Start(send))
     await asyncio.wait(client._tasks)
     assert inputs == [ops.UploadAnswered(send.update, reply)]

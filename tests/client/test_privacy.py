@@ -327,9 +327,9 @@ def test_update_is_charged_durably_before_it_is_saved_or_sent() -> None:
     driver.train_round()
     assert driver.list_actions(events.UpdateEncoded) and not driver.list_started(ops.SaveUpdate)
     driver.complete(driver.get_running(ops.SaveRecord))
-    assert driver.record.ledger.spent_cost > 0 and driver.updates
+    assert driver.record.ledger.spent_cost > 0 and not driver.updates
     driver.complete(driver.get_running(ops.SaveRecord))
-    assert driver.list_running(ops.SendUpdate)
+    assert driver.updates and driver.list_running(ops.SendUpdate)
 
 
 def test_refusal_by_the_key_holders_starts_no_resync() -> None:

@@ -8,7 +8,7 @@ from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.errors import UnavailableError
 from tests.client.machine import AGGREGATORS, Driver, create_chain
-from tests.client.test_concurrent_jobs import confirm_receipt, invite_client
+from tests.client.test_concurrent_jobs import OPEN_JOBS, confirm_receipt, invite_client
 
 CHAIN = create_chain(12)
 TIMEOUT = UnavailableError("the upload made no progress")
@@ -112,3 +112,69 @@ def test_no_byte_is_sent_before_the_round_is_in_the_durable_record(driver):
     assert not driver.list_running(ops.SendUpdate)
     driver.complete(driver.get_running(ops.SaveRecord))
     assert driver.record.unanswered_rounds == {7} and driver.list_running(ops.SendUpdate)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("answer_time", ["change_of_job", "other_job", "start", "return"])
+@pytest.mark.parametrize("status", ["stale", "counted"])
+def test_background_answer_reaches_a_job_that_the_client_has_left(driver, status, answer_time, is_restarted):
+    answer = ops.UploadAnswered(driver.get_running(ops.SendUpdate).update, UploadReply(status, "i0"))
+
+    def answer_during(operation_type, start_operation):
+        driver.manual_types += (operation_type,)
+        start_operation()
+        driver.feed(answer)
+        driver.manual_types = driver.manual_types[:-1]
+        driver.complete(driver.get_running(operation_type))
+
+    def announce_job(chain):
+        driver.chain = chain
+        driver.wake()
+        driver.announce(chain.latest_version, **OPEN_JOBS)
+
+    confirm_receipt(driver)
+    driver.announce(5)
+    second_chain = create_chain(0, job_id="second")
+    if answer_time == "change_of_job":
+        answer_during(ops.OpenChain, lambda: announce_job(second_chain))
+    invite_client(driver, second_chain)
+    if answer_time == "other_job":
+        driver.feed(answer)
+    elif answer_time == "start":
+        answer_during(ops.LoadState, driver.start)
+    elif answer_time == "return":
+        answer_during(ops.OpenChain, lambda: announce_job(create_chain(5)))
+    if is_restarted and answer_time != "return":
+        driver.start()
+    invite_client(driver, create_chain(5), {7: None})
+    assert_next_round_starts(driver, status == "stale")
+
+
+def test_background_answer_during_the_start_reaches_the_stored_job(driver):
+    update = driver.get_running(ops.SendUpdate).update
+    confirm_receipt(driver)
+    driver.announce(5)
+    driver.manual_types += (ops.LoadState,)
+    driver.start().feed(ops.UploadAnswered(update, UploadReply("stale", "i0")))
+    driver.complete(driver.get_running(ops.LoadState))
+    invite_client(driver, create_chain(5), {7: None})
+    assert_next_round_starts(driver, True)
+
+
+@pytest.mark.parametrize("interruption", ["kill", "other_job"])
+def test_update_that_the_store_sends_itself_counts_as_stale_without_an_answer(interruption):
+    driver = Driver(CHAIN, installed_version=4).start()
+    driver.manual_types += (ops.SaveUpdate,)
+    driver.announce(4, {5: None})
+    driver.train_round()
+    assert driver.list_running(ops.SaveUpdate) and driver.record.unanswered_rounds == {5}
+    driver.history = driver.list_actions(ops.LimitTraining)
+    if interruption == "kill":
+        driver.start()
+    else:
+        invite_client(driver, create_chain(0, job_id="second"))
+        driver.now += 3600
+        invite_client(driver, create_chain(0, job_id="second"))
+        assert driver.list_actions(events.JobOpened)[-1].job_id == "second"
+    invite_client(driver, create_chain(5), {7: None})
+    assert_next_round_starts(driver, True)

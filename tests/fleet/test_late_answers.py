@@ -73,3 +73,20 @@ def test_answer_after_a_move_to_another_job_is_recorded_for_the_job_of_its_updat
     recorder.record_event(events.UploadStarted(update, "aggregator-1", 0))
     recorder.record_event(events.UploadEnded(update, "aggregator-1", 0, UploadReply("counted", "")))
     assert (records[-1].status, records[-1].job_id) == ("counted", "first")
+
+
+async def test_answer_before_the_start_causes_a_resync(tmp_path, monkeypatch):
+    run_client, started_ids = Client.run, set()
+
+    async def answer_before_restart(client):
+        if (client_id := client._identity[0]) in started_ids:
+            client.apply_upload_reply(PendingUpdate("fleet", 1, 0, "", None), UploadReply("stale", ""))
+        started_ids.add(client_id)
+        await run_client(client)
+
+    monkeypatch.setattr(Client, "run", answer_before_restart)
+    model = create_tiny_model(open_model_store(tmp_path))
+    async with run_fleet(tmp_path, model, SPEC, Behaviour(train_seconds=0.1)) as run:
+        await run.wait_for_install(1, 3)
+        run.apply_fault("phone-0", "kill")
+    assert ("phone-0", 0) in {(item.client_id, item.block) for item in run.list_records(BlockResynced)}

@@ -45,6 +45,8 @@ class Client:
         self._device = device = DeviceDescription(attributes, get_task_end_time)
         self._executor = Executor(http, store, learner, tokens, self._report_event, self._feed_input, device)
         self._machine: ClientMachine | None = None
+        self._deferred_answers: list[ops.UploadAnswered] = []
+        """Those that arrived while the client was not running."""
         self._handles: dict[ops.Operation, asyncio.Task[object] | asyncio.TimerHandle] = {}
         self._tasks: list[asyncio.Task[object]] = []
         """Includes cancelled tasks until they have ended."""
@@ -56,6 +58,8 @@ class Client:
             *self._identity, stop_after_job=stop_after_job, suspension_seconds=self._suspension_seconds
         )
         self._feed_input(ops.AvailabilityChanged(self._availability is None))
+        while self._deferred_answers and not self._exit.done():
+            self._feed_input(self._deferred_answers.pop(0))
         if self._availability is not None:
             self._start_task(None, self._watch_availability(self._availability))
         try:
@@ -70,8 +74,15 @@ class Client:
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def apply_upload_reply(self, update: PendingUpdate, reply: UploadReply) -> None:
-        """Act on the answer to an upload that the platform's background transfer service completed."""
-        self._feed_input(ops.UploadAnswered(update, reply))
+        """Act on the answer to an upload that the platform's background transfer service completed.
+
+        The update may be of any job. An answer that arrives outside `run` is applied by the next `run`.
+        """
+        answer = ops.UploadAnswered(update, reply)
+        if self._machine is None:
+            self._deferred_answers.append(answer)
+        else:
+            self._feed_input(answer)
 
     async def _watch_availability(self, availability: Availability) -> None:
         is_available = False
@@ -81,9 +92,10 @@ class Client:
             self._feed_input(ops.AvailabilityChanged(is_available))
 
     def _feed_input(self, event: ops.Input) -> None:
-        # After a cancellation the machine runs until the shutdown, so that it stores a last "stale" answer.
+        # The machine takes answers until the shutdown, so that it stores a last "stale" one.
         has_exited = self._machine is None or (self._exit.done() and not self._exit.cancelled())
-        if self._machine is None or (has_exited and not isinstance(event, ops.ShutdownRequested)):
+        is_required = isinstance(event, ops.ShutdownRequested | ops.UploadAnswered)
+        if self._machine is None or (has_exited and not is_required):
             return
         store = self._store
         snapshot = ops.Snapshot(

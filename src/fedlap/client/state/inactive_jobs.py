@@ -33,6 +33,12 @@ class InactiveJobs:
         self.jobs = tuple(job for job in self.jobs if job is not match)
         return match
 
+    def mark_block_stale(self, job_id: str, block: int) -> None:
+        self.jobs = tuple(
+            replace(job, stale_blocks=job.stale_blocks | {block}) if job.job_id == job_id else job
+            for job in self.jobs
+        )
+
     def retain_jobs(self, job_ids: Container[str]) -> None:
         self.jobs = tuple(job for job in self.jobs if job.job_id in job_ids)
 

@@ -73,6 +73,8 @@ class ClientMachine:
         self._idle_event: events.IdleStarted | None = None
         """It is reported once the record is durable, because the application may then end the client."""
         self._inactive_jobs = InactiveJobs()
+        self._deferred_answers: list[ops.UploadAnswered] = []
+        """Those that arrived while no job was open. The record, or the next job to open, may be theirs."""
         self._move_deadline = math.inf
         self._servers = ServerDirectory(client_id)
         self._operation: ops.Operation | None = ops.LoadState()
@@ -124,10 +126,8 @@ class ClientMachine:
                 return []
             case ops.EnrolmentLoaded():
                 self._adopt_enrolment(event.enrolment, snapshot)
-            case ops.UploadAnswered() if (
-                job is not None and job.chain.descriptor.job_id == event.update.job_id
-            ):
-                job.apply_answer(event.update, event.reply)
+            case ops.UploadAnswered():
+                self._apply_answer(event)
             case ops.ShutdownRequested():
                 if job is not None:
                     job.sync.record_interruption(snapshot, self._servers)
@@ -165,6 +165,22 @@ class ClientMachine:
         if self.phase == "participating" and (job.privacy.violation or is_limit_lower):
             # The running round and uploads were admitted by the previous policy.
             self._leave(snapshot, 0.0, should_release=True)
+
+    def _apply_answer(self, answer: ops.UploadAnswered) -> None:
+        """During a change of job, the update's job is both the open one and an inactive one."""
+        update, reply = answer
+        # "invalid" needs no entry: the return to a job loads its model, which verifies every block.
+        if reply.status == "stale":
+            self._inactive_jobs.mark_block_stale(update.job_id, update.block)
+        if self.job is None:
+            self._deferred_answers.append(answer)
+        elif self.job.chain.descriptor.job_id == update.job_id:
+            self.job.apply_answer(update, reply)
+
+    def _apply_deferred_answers(self) -> None:
+        answers, self._deferred_answers = self._deferred_answers, []
+        for answer in answers:
+            self._apply_answer(answer)
 
     def _hash_enrolment(self) -> str:
         return compute_digest(encode_message(self._enrolment))
@@ -272,9 +288,11 @@ class ClientMachine:
                         self._record = replace(self._record, descriptor_digest=digest)
                     self._open_job(stored_job, snapshot)
                 self._restore_uninstalled_job()
+                self._apply_deferred_answers()
             case "opening", ops.OpenChain(descriptor_digest=digest):
                 if (stored_job := ended.get_result()) is not None:
                     job, reply = self._open_job(stored_job, snapshot), self._check_ins.reply
+                    self._apply_deferred_answers()
                     self._descriptor_backoff.reset()
                     if digest == self._ending_digest:
                         self._leave(snapshot, _MIN_SLEEP_SECONDS)
