@@ -112,6 +112,15 @@ def trust_attester(
     claim: Annotated[
         list[str] | None, typer.Option(metavar="NAME=VALUE", help="A claim that a token needs. Repeatable.")
     ] = None,
+    android_package: Annotated[
+        list[str] | None, typer.Option(help="Verify Android key attestation for this app. Repeatable.")
+    ] = None,
+    android_signer: Annotated[
+        list[str] | None, typer.Option(metavar="SHA256", help="The app's signing certificate. Repeatable.")
+    ] = None,
+    android_status_url: Annotated[
+        str | None, typer.Option(help="The list of revoked attestation certificates. Default: Google's.")
+    ] = None,
     directory: DirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Enrol the devices that these roots have certified, or that this service attests.
@@ -123,7 +132,18 @@ def trust_attester(
     claims = dict(item.split("=", 1) for item in claim or () if "=" in item)
     if len(claims) < len(claim or ()):
         raise typer.BadParameter("each --claim needs NAME=VALUE, and a name of its own")
-    typer.echo(f"Trusted {issuers.trust_attester(directory, name, pem_file, id_field, audience, claims)}.")
+    description = issuers.trust_attester(
+        directory,
+        name,
+        pem_file,
+        id_field,
+        audience,
+        claims,
+        android_packages=android_package or (),
+        android_signers=android_signer or (),
+        android_status_url=android_status_url,
+    )
+    typer.echo(f"Trusted {description}.")
     id_field = issuers.load_issuer_settings(directory).trusted[name].id_field
     typer.echo(f"A device's {id_field} is its id, to which its revocation and its privacy costs belong.")
     typer.echo(_REDEPLOY_INSTRUCTION)

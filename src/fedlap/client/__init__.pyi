@@ -1,6 +1,7 @@
 from . import events as events
 from .access import AccessProfile as AccessProfile
 from .access import load_access_profile as load_access_profile
+from .attestation import AndroidKeystore as AndroidKeystore
 from .attestation import AttestationToken as AttestationToken
 from .attestation import DeviceKey as DeviceKey
 from .attestation import load_device_key as load_device_key

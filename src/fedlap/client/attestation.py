@@ -28,7 +28,13 @@ class AttestationToken(NamedTuple):
     """Returns the attestation service's JWT, with the argument as its `nonce`."""
 
 
-Attestation = DeviceKey | Callable[[], DeviceKey] | AttestationToken
+class AndroidKeystore(NamedTuple):
+    generate_key: Callable[[bytes], DeviceKey]
+    """Returns a new key with the argument as its attestation challenge, and with ID attestation."""
+
+
+LoadedAttestation = DeviceKey | AttestationToken | AndroidKeystore
+Attestation = LoadedAttestation | Callable[[], DeviceKey]
 """A function is called before each request, for a certificate that another program renews."""
 
 

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from fedlap.client.access import TokenSource
-from fedlap.client.attestation import Attestation, AttestationToken, DeviceKey
+from fedlap.client.attestation import AndroidKeystore, Attestation, DeviceKey, LoadedAttestation
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.protocol import issuer_messages as api
 from fedlap.protocol.encoding import MessageT, compute_digest, encode_message
@@ -87,7 +87,7 @@ def restrict_enrolment(enrolment: Enrolment, limit: PrivacyPolicy) -> Enrolment:
     return replace(enrolment, **asdict(policy))
 
 
-async def _load_attestation(attestation: Attestation) -> DeviceKey | AttestationToken:
+async def _load_attestation(attestation: Attestation) -> LoadedAttestation:
     return await asyncio.to_thread(attestation) if callable(attestation) else attestation
 
 
@@ -118,7 +118,7 @@ async def request_profile(bootstrap: Bootstrap, previous_credential: str = "") -
 async def _request_scopes(
     issuer: IssuerAddress,
     scopes: tuple[api.Scope, ...],
-    attestation: DeviceKey | AttestationToken,
+    attestation: LoadedAttestation,
     previous_credential: str,
 ) -> api.EnrolmentReply:
     async def post_message(path: str, message: object, reply_type: type[MessageT]) -> MessageT:
@@ -135,6 +135,9 @@ async def _request_scopes(
         challenge = (await post_message(api.CHALLENGE_PATH, None, api.Challenge)).challenge
         statement = api.create_statement(issuer.url, scopes, challenge)
         request = api.EnrolmentRequest(challenge, scopes, previous_credential=previous_credential)
+        if isinstance(attestation, AndroidKeystore):
+            digest = bytes.fromhex(compute_digest(statement))
+            attestation = await asyncio.to_thread(attestation.generate_key, digest)
         if isinstance(attestation, DeviceKey):
             signature = await asyncio.to_thread(attestation.sign, statement)
             request = replace(request, certificate_chain=attestation.certificate_chain, signature=signature)

@@ -13,8 +13,10 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
+from fedlap.issuer.android import AndroidVerifier, has_key_description
+from fedlap.issuer.android_status import StatusList
 from fedlap.issuer.chains import ChainError, ChainVerifier
-from fedlap.issuer.config import AttestationService, CertificateRoots
+from fedlap.issuer.config import AndroidRoots, AttestationService, Attester, CertificateRoots
 from fedlap.protocol.encoding import Identifier, compute_digest, encode_message
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.issuer_messages import EnrolmentRequest
@@ -25,13 +27,22 @@ from fedlap.security.tokens import DECODING_ERRORS, load_public_key
 
 _ID_ATTRIBUTES = {"commonName": x509.NameOID.COMMON_NAME, "serialNumber": x509.NameOID.SERIAL_NUMBER}
 _MAX_REASON_LENGTH = 200
+_PARSING_ERRORS = (
+    ValueError,
+    TypeError,
+    UnsupportedAlgorithm,
+    x509.InvalidVersion,
+    x509.DuplicateExtension,
+    x509.UnsupportedGeneralNameType,
+)
 _ANDROID_DEFAULT_NAME = "android keystore key"
 
 
 class AttestedDevice(NamedTuple):
     client_id: str
     key_hash: int | None = None
-    """Of the certificate's public key. A token shows no key, so it is that of the service's name."""
+    """Of the certificate's public key. A token has none and Android's is always new, so theirs is
+    that of the attester's name."""
 
 
 def derive_client_id(device_id: str) -> str:
@@ -47,12 +58,18 @@ def _hash_key(data: bytes) -> int:
 
 
 class AttestationVerifier:
-    def __init__(self, trusted: Mapping[str, CertificateRoots | AttestationService]) -> None:
+    def __init__(self, trusted: Mapping[str, Attester]) -> None:
         self._roots: list[tuple[CertificateRoots, ChainVerifier]] = []
         self._services: list[tuple[str, AttestationService, jwt.Key]] = []
+        self._android_verifiers: dict[str, AndroidVerifier] = {}
+        self.status_lists: dict[str, StatusList] = {}
+        """By URL. The caller refreshes them."""
         for name, item in trusted.items():
             if isinstance(item, CertificateRoots):
                 self._roots.append((item, ChainVerifier(load_certificates(item.certificates))))
+            elif isinstance(item, AndroidRoots):
+                self._android_verifiers[name] = AndroidVerifier(item)
+                self.status_lists[item.status_url] = StatusList(item.status_url)
             else:
                 keys = map(load_public_key, split_public_keys(item.public_key.encode()))
                 self._services += [(name, item, key) for key in keys]
@@ -69,31 +86,53 @@ class AttestationVerifier:
             raise UnauthenticatedError(
                 "the signature is not that of the certificate's key over this challenge, issuer and scopes"
             ) from None
-        except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        except _PARSING_ERRORS as error:
             raise UnauthenticatedError(f"malformed certificate: {str(error)[:_MAX_REASON_LENGTH]}") from None
 
     def _verify_key(self, request: EnrolmentRequest, statement: bytes) -> AttestedDevice:
         leaf, *intermediates = x509.load_pem_x509_certificates(request.certificate_chain.encode())
         if len(intermediates) >= MAX_CHAIN_LENGTH:
             raise InvalidInputError(f"certificate_chain has more than {MAX_CHAIN_LENGTH} certificates")
-        id_field = self._find_roots(leaf, intermediates).id_field
-        parameters = get_signature_parameters(key := leaf.public_key())
-        assert isinstance(key, ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey | rsa.RSAPublicKey)
-        key.verify(request.signature, statement, *parameters)
+        now = datetime.datetime.fromtimestamp(time.time(), datetime.UTC)
+        if any(map(has_key_description, chain := [leaf, *intermediates])):
+            _verify_signature(leaf, request.signature, statement)
+            return self._verify_android_chain(chain, statement, now)
+        id_field = self._find_roots(leaf, intermediates, now).id_field
+        _verify_signature(leaf, request.signature, statement)
         if len(attributes := leaf.subject.get_attributes_for_oid(_ID_ATTRIBUTES[id_field])) != 1:
             raise UnauthenticatedError(f"the subject of the device's certificate needs one {id_field}")
         if (name := str(attributes[0].value)).lower() == _ANDROID_DEFAULT_NAME:
             raise UnauthenticatedError(
                 f"the certificate's {id_field} is {name!r}, which every Android device has. An application "
-                "can choose any other, so these chains identify no device: use an attestation service"
+                "can choose any other, so only a key that was generated with an attestation challenge enrols"
             )
-        encoded = key.public_bytes(
+        encoded = leaf.public_key().public_bytes(
             serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
         )
         return AttestedDevice(derive_client_id(name), _hash_key(encoded))
 
-    def _find_roots(self, leaf: x509.Certificate, intermediates: list[x509.Certificate]) -> CertificateRoots:
-        now = datetime.datetime.fromtimestamp(time.time(), datetime.UTC)
+    def _verify_android_chain(
+        self, chain: list[x509.Certificate], statement: bytes, now: datetime.datetime
+    ) -> AttestedDevice:
+        refusal = UnauthenticatedError(
+            "the chain is from an Android Keystore, whose subject an app chooses, and leads to no root that "
+            "`fedlap issuer trust --android-package` has added"
+        )
+        for name, verifier in self._android_verifiers.items():
+            if (root := verifier.find_root(chain)) is None:
+                continue
+            try:
+                device_name = verifier.verify_chain(chain, bytes.fromhex(compute_digest(statement)), now)
+            except UnauthenticatedError as error:
+                refusal = error  # Another name may have the same root with other packages.
+                continue
+            self.status_lists[verifier.settings.status_url].validate_chain([*chain[1:], root])
+            return AttestedDevice(derive_client_id(device_name), _hash_key(name.encode()))
+        raise refusal
+
+    def _find_roots(
+        self, leaf: x509.Certificate, intermediates: list[x509.Certificate], now: datetime.datetime
+    ) -> CertificateRoots:
         if leaf.not_valid_after_utc < now:
             raise UnauthenticatedError(f"the device's certificate expired at {leaf.not_valid_after_utc}")
         errors = []
@@ -126,6 +165,12 @@ class AttestationVerifier:
         if names and (name := jwt.get_unverified_header(token).get("alg")) not in names:
             return f"{reason}: its `alg` is {name!r}, and their keys verify only {' and '.join(names)}"
         return reason
+
+
+def _verify_signature(certificate: x509.Certificate, signature: bytes, statement: bytes) -> None:
+    parameters = get_signature_parameters(key := certificate.public_key())
+    assert isinstance(key, ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey | rsa.RSAPublicKey)
+    key.verify(signature, statement, *parameters)
 
 
 def _read_device_id(token: str, service: AttestationService, key: jwt.Key, nonce: str) -> str:

@@ -88,13 +88,16 @@ class ChainVerifier:
         finally:
             # pyOpenSSL leaves a bad signature in the thread's queue, where it fails the next TLS call.
             Binding.lib.ERR_clear_error()
-        # OpenSSL has no minimum strength outside TLS.
-        certificates = [item.to_cryptography() for item in verified]
-        for certificate in certificates[:-1]:
-            if isinstance(algorithm := certificate.signature_hash_algorithm, hashes.MD5 | hashes.SHA1):
-                raise ChainError(f"a certificate is signed with the insecure hash {algorithm.name}")
-        for certificate in certificates[1:]:
-            _validate_key_size(certificate)
+        validate_strength([item.to_cryptography() for item in verified])
+
+
+def validate_strength(path: Sequence[x509.Certificate]) -> None:
+    """`path` ends with its root. OpenSSL has no minimum strength outside TLS."""
+    for certificate in path[:-1]:
+        if isinstance(algorithm := certificate.signature_hash_algorithm, hashes.MD5 | hashes.SHA1):
+            raise ChainError(f"a certificate is signed with the insecure hash {algorithm.name}")
+    for certificate in path[1:]:
+        _validate_key_size(certificate)
 
 
 def validate_root(root: x509.Certificate) -> None:

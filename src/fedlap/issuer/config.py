@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedlap.protocol.encoding import Count, Identifier
+from fedlap.protocol.encoding import Count, Digest, Identifier
 from fedlap.protocol.issuer_messages import Lifetime, Scope
 from fedlap.protocol.privacy import Enrolment
 from fedlap.security.signing_keys import encode_public_key, load_signing_key
@@ -17,6 +17,8 @@ REVOKED_FILE_NAME = "revoked.txt"
 """One client id per line. `issuer revoke` writes it, and a starting issuer revokes them all."""
 LATER_IDS_MARKER = "#revoked-after-0.5.0"
 """A line of that file. The ids below it do not make up for a lost revocation of release 0.5.0."""
+ANDROID_SYSTEM_PACKAGE = "AndroidSystem"
+"""Android attests this package, without signers, for the system's own processes. An app's name has a dot."""
 
 
 class CertificateRoots(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="certificate"):
@@ -36,6 +38,23 @@ class AttestationService(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     """Further claims that a token must have, such as `iss` or the service's verdict."""
 
 
+class AndroidRoots(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag="android"):
+    certificates: str
+    """PEM text."""
+    packages: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    signers: tuple[Digest, ...] = ()
+    """The SHA-256 digests of the packages' signing certificates."""
+    status_url: HttpsUrl = "https://android.googleapis.com/attestation/status"
+    id_field: Literal["attestationIdSerial"] = "attestationIdSerial"
+
+    def __post_init__(self) -> None:
+        if not self.signers and set(self.packages) != {ANDROID_SYSTEM_PACKAGE}:
+            raise ValueError("any app can take a package's name, so `packages` needs `signers`")
+
+
+Attester = CertificateRoots | AttestationService | AndroidRoots
+
+
 class IssuerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The content of issuer.toml."""
 
@@ -50,7 +69,7 @@ class IssuerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """Both limit new devices only. None is no limit."""
     lost_revocation_count: Count = 0
     """Revocations of release 0.5.0 that were repeated or given up after the loss of every copy."""
-    trusted: dict[Identifier, CertificateRoots | AttestationService] = msgspec.field(default_factory=dict)
+    trusted: dict[Identifier, Attester] = msgspec.field(default_factory=dict)
 
 
 class Party(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

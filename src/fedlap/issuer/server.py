@@ -22,6 +22,7 @@ from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.runtime.cpus import count_usable_cpus
 from fedlap.runtime.node import create_expiry_gauge
 from fedlap.runtime.server import create_monitoring_routes
+from fedlap.runtime.tasks import run_all
 from fedlap.security.certificates import get_expiry_unix_seconds
 from fedlap.security.credentials import CredentialIssuer
 from fedlap.security.machines import ISSUER_NAME
@@ -64,7 +65,9 @@ async def run_issuer(directory: Path) -> None:
         create_expiry_gauge(issuer.metrics).labels("certificate").set(get_expiry_unix_seconds(chain))
         async with serve_https(issuer.create_routes(), address, context, count_usable_cpus(), issuer.metrics):
             logger.info("listening", extra={"node_id": ISSUER_NAME, "url": settings.url})
-            await issuer.reporter.run()
+            await run_all(
+                issuer.reporter.run(), *(item.refresh_continuously() for item in issuer.status_lists)
+            )
 
 
 def _create_verifier(credentials: IssuerCredentials) -> TokenVerifier:
@@ -85,6 +88,7 @@ class Issuer:
         self.reporter = Reporter(settings, credentials, registry, executor)
         self._challenges = Challenges()
         self._attestations = AttestationVerifier(settings.trusted)
+        self.status_lists = list(self._attestations.status_lists.values())
         self._signers = {
             scope: TokenIssuer(party.private_key) for scope, party in credentials.parties.items()
         }
@@ -195,6 +199,7 @@ class Issuer:
         problems = (
             self.reporter.find_renewal_problem() or self.reporter.find_enrolment_problem(),
             self.reporter.find_clock_problem(),
+            *(item.find_problem() for item in self.status_lists),
             self._registry.find_exceeded_cap(),
             self._registry.find_shared_ids(),
             None if self._settings.trusted else "the issuer trusts nobody: run `fedlap issuer trust`",

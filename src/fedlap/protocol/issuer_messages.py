@@ -35,7 +35,11 @@ class EnrolmentRequest(Message, frozen=True):
     challenge: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
     scopes: Annotated[tuple[Scope, ...], msgspec.Meta(min_length=1, max_length=2)]
     certificate_chain: str = ""
-    """PEM text, with the device's certificate first."""
+    """PEM text, with the device's certificate first.
+
+    An Android key is new for each request. Its attestation challenge is the 32-byte SHA-256 of
+    create_statement's result.
+    """
     signature: bytes = b""
     """Of create_statement's result."""
     attestation_token: str = ""

@@ -108,6 +108,10 @@ def trust_attester(
     id_field: str | None = None,
     audience: str | None = None,
     claims: Mapping[str, str] | None = None,
+    *,
+    android_packages: Sequence[str] = (),
+    android_signers: Sequence[str] = (),
+    android_status_url: str | None = None,
 ) -> str:
     """Trust the roots or an attestation service's public keys in `pem_path` as `name`, and describe them.
 
@@ -120,8 +124,17 @@ def trust_attester(
         "audience": audience,
         "claims": {**previous.get("claims", {}), **(claims or {})},
     }
-    attester: dict[str, object] = previous | {key: value for key, value in options.items() if value}
+    android_options = {
+        "packages": list(android_packages),
+        "signers": [digest.replace(":", "").lower() for digest in android_signers],
+        "status_url": android_status_url,
+    }
+    attester: dict[str, object] = previous | {
+        key: value for key, value in (options | android_options).items() if value
+    }
     if b"PUBLIC KEY-----" in pem_path.read_bytes():
+        if any(android_options.values()):
+            raise InvalidInputError(f"Android's options need root certificates, but {pem_path} has keys")
         keys = read_public_keys(pem_path)
         algorithms = sorted({load_public_key(key).algorithm_name for key in keys})
         attester |= {"type": "service", "public_key": "".join(keys)}
@@ -130,8 +143,15 @@ def trust_attester(
         raise InvalidInputError(f"an audience and claims need a service's public key, which {pem_path} lacks")
     else:
         roots = _read_roots(pem_path)
-        attester |= {"type": "certificate", "certificates": encode_certificates(roots)}
-        description = f"{format_count(len(roots), 'root certificate')} for devices' chains"
+        is_android = bool(attester.keys() & android_options.keys())
+        if is_android and "packages" not in attester:
+            raise InvalidInputError("Android key attestation needs the app's name: add --android-package")
+        attester |= {
+            "type": "android" if is_android else "certificate",
+            "certificates": encode_certificates(roots),
+        }
+        purpose = "Android key attestation" if is_android else "devices' chains"
+        description = f"{format_count(len(roots), 'root certificate')} for {purpose}"
     remedy = f"To do that anyway, first run `fedlap issuer distrust {name}`"
     if previous and attester["type"] != previous["type"]:
         raise ConflictError(f"{pem_path} would change the type of {name}, and its devices' ids. {remedy}")
