@@ -5,9 +5,12 @@ PYTHON := python3
 BIN := $(VENV)/bin
 BUILD_PACKAGES := python3-venv g++
 DEMO_PACKAGES := $(BUILD_PACKAGES) iproute2 nftables
-ENGINE_TEST_PACKAGES := $(BUILD_PACKAGES) cmake ninja-build g++-aarch64-linux-gnu qemu-user
+# The native client's libraries that are not headers or sources alone. Its aarch64 builds need their arm64 packages.
+SDK_BINARY_PACKAGES := android-libboringssl android-libboringssl-dev
+SDK_TEST_PACKAGES := $(BUILD_PACKAGES) $(SDK_BINARY_PACKAGES) cmake ninja-build clang-19 libclang-rt-19-dev \
+	g++-aarch64-linux-gnu qemu-user doctest-dev nlohmann-json3-dev librust-blake3-dev
 # Some builds of Node.js include npm, and conflict with its package.
-TEST_PACKAGES := $(DEMO_PACKAGES) $(ENGINE_TEST_PACKAGES) nginx-light nodejs chromium libnss3-tools $(if $(shell command -v npm),,npm)
+TEST_PACKAGES := $(DEMO_PACKAGES) $(SDK_TEST_PACKAGES) nginx-light nodejs chromium libnss3-tools $(if $(shell command -v npm),,npm)
 PACKAGES := $(DEMO_PACKAGES)
 TORCH := torch==2.13.0
 TORCH_CPU_INDEX := https://download.pytorch.org/whl/cpu
@@ -15,9 +18,13 @@ TORCH_CPU_INDEX := https://download.pytorch.org/whl/cpu
 CUDA :=
 
 ENGINE_SOURCES := $(shell find engine/include engine/src engine/tests -type f)
-ENGINE_BUILD := build/engine
+SDK_SOURCES := $(shell find sdk -name '*.cpp' -o -name '*.h')
+SDK_BUILD := build/sdk
+SDK_PRESETS := gcc clang-sanitised gcc-aarch64 clang-aarch64
+SDK_FIXTURES := $(basename $(notdir $(wildcard tests/sdk/fixtures/*.py)))
+CORE_COUNT := $(shell nproc)
 
-.PHONY: demo test test-engine lint install
+.PHONY: demo test test-sdk lint install
 
 demo: install
 	$(BIN)/fedlap demo
@@ -25,23 +32,28 @@ demo: install
 test:
 	@$(MAKE) --no-print-directory install PACKAGES="$(TEST_PACKAGES)"
 	$(BIN)/python -c "from fedlap.codec.warm_up import compile_kernels; compile_kernels()"
-	@$(MAKE) --no-print-directory test-engine
+	@$(MAKE) --no-print-directory test-sdk
 	$(BIN)/pytest -q --numprocesses auto --dist worksteal
 
-test-engine:
-	@$(MAKE) --no-print-directory install PACKAGES="$(ENGINE_TEST_PACKAGES)"
-	cmake -S engine -B $(ENGINE_BUILD)/sanitised -G Ninja -DFEDLAP_ENGINE_TESTS=ON -DFEDLAP_ENGINE_SANITISE=ON
-	cmake -S engine -B $(ENGINE_BUILD)/aarch64 -G Ninja -DFEDLAP_ENGINE_TESTS=ON --toolchain cmake/aarch64-linux-gnu.cmake
-	cmake --build $(ENGINE_BUILD)/sanitised
-	cmake --build $(ENGINE_BUILD)/aarch64
-	$(BIN)/python -m tests.engine.golden $(ENGINE_BUILD)/golden.bin
-	$(ENGINE_BUILD)/sanitised/engine_tests $(ENGINE_BUILD)/golden.bin
-	qemu-aarch64 -cpu max $(ENGINE_BUILD)/aarch64/engine_tests $(ENGINE_BUILD)/golden.bin i8mm dotprod portable
+test-sdk:
+	@$(MAKE) --no-print-directory install PACKAGES="$(SDK_TEST_PACKAGES)"
+	scripts/unpack-arm64-packages $(SDK_BUILD)/arm64 $(SDK_BINARY_PACKAGES)
+	@$(MAKE) --no-print-directory --jobs --output-sync $(SDK_PRESETS:%=test-sdk-%)
+
+test-sdk-%: build-sdk-% $(SDK_FIXTURES:%=write-sdk-fixtures-%)
+	ctest --test-dir $(SDK_BUILD)/$* --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 900
+
+build-sdk-%:
+	cmake -S sdk --preset $* >/dev/null
+	cmake --build $(SDK_BUILD)/$* --parallel $(CORE_COUNT) -- --quiet
+
+write-sdk-fixtures-%:
+	$(BIN)/python -m tests.sdk.write_fixtures $(SDK_BUILD)/fixtures $*
 
 lint: $(VENV)/installed
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
-	$(BIN)/clang-format --dry-run --Werror $(ENGINE_SOURCES)
+	$(BIN)/clang-format --dry-run --Werror $(ENGINE_SOURCES) $(SDK_SOURCES)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 

@@ -17,6 +17,7 @@ if(FEDLAP_ENGINE_WARNINGS_AS_ERRORS)
 endif()
 if(FEDLAP_ENGINE_SANITISE)
   add_compile_options(-O1 -g1 -fsanitize=address,undefined -fno-sanitize-recover=all)
+  add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-pass-failed>) # The checks prevent vectorisation.
   add_link_options(-fsanitize=address,undefined)
 else()
   add_compile_options(-O3) # Also in an app's debug build: the kernels rely on inlining and vectorisation.

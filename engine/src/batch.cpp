@@ -1,7 +1,7 @@
 #include "batch.h"
 
 #include <algorithm>
-#include <numeric>
+#include <set>
 
 #include "error.h"
 
@@ -72,13 +72,13 @@ void append_example(Batch& batch, const fedlap_example& example, Index example_i
 std::vector<Batch> pack_examples(const fedlap_example* examples, Index example_count, Index vocabulary_size) {
   check_range("example_count", example_count, 0, kMaxExampleCount);
   for (Index index = 0; index < example_count; ++index) check_example(examples[index], vocabulary_size);
-  std::vector<Index> order(example_count);
-  std::iota(order.begin(), order.end(), 0);
-  std::stable_sort(order.begin(), order.end(), [examples](Index first_index, Index second_index) {
+  const auto is_before = [examples](Index first_index, Index second_index) {
     const fedlap_example &first = examples[first_index], &second = examples[second_index];
     return std::lexicographical_compare(first.token_ids, first.token_ids + count_inputs(first),
                                         second.token_ids, second.token_ids + count_inputs(second));
-  });
+  };
+  std::multiset<Index, decltype(is_before)> order(is_before);  // Equal examples keep their order.
+  for (Index index = 0; index < example_count; ++index) order.insert(index);
   std::vector<Batch> batches;
   for (const Index index : order) {
     if (batches.empty() || !has_capacity(batches.back(), examples[index])) batches.emplace_back();

@@ -1,11 +1,10 @@
 """A random model with every tensor type and role, and its float32 gradient from Transformers.
 
-`python -m tests.engine.golden FILE` writes both for the C++ test program. engine/tests/golden.cpp reads them.
+`Golden.write_file` writes both for the C++ test program. engine/tests/golden.cpp reads them.
 """
 
 import dataclasses
 import itertools
-import sys
 
 import gguf
 import numpy as np
@@ -143,7 +142,3 @@ class Golden:
         arrays += [self.values, np.float64(self.losses), self.gradient]
         with open(path, "wb") as file:
             file.writelines(array.nbytes.to_bytes(8, "little") + array.tobytes() for array in arrays)
-
-
-if __name__ == "__main__":
-    Golden().write_file(sys.argv[1])

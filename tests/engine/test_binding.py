@@ -1,4 +1,4 @@
-"""The engine through its Python binding. `make test-engine` runs the tests of the C interface."""
+"""The engine through its Python binding. `make test-sdk` runs the tests of the C interface."""
 
 import dataclasses
 import threading

@@ -1,15 +1,20 @@
 // The softmax of attention, and the parts of that of the output layer.
 #pragma once
 
-#include "scalars.h"
+#include "vectors.h"
 
 namespace fedlap {
 namespace {
 
+// Clang vectorises a loop over scalars only if it may assume that no value is a NaN.
 float find_maximum(const float* values, Index count) {
+  Floats maxima = Floats{} + kMaskedLogit;
+  Index index = 0;
+  for (; index + kLaneCount <= count; index += kLaneCount)
+    maxima = select_maximum(load_unaligned<Floats>(values + index), maxima);
   float maximum = kMaskedLogit;
-#pragma omp simd reduction(max : maximum)
-  for (Index index = 0; index < count; ++index) maximum = values[index] > maximum ? values[index] : maximum;
+  UNROLL for (Index lane = 0; lane < kLaneCount; ++lane) maximum = select_maximum(maxima[lane], maximum);
+  for (; index < count; ++index) maximum = select_maximum(values[index], maximum);
   return maximum;
 }
 
