@@ -107,7 +107,7 @@ def _add_pairs(sums: Words, address: int, bits: int, sign: int) -> None:
 
 
 @compile_kernel
-def _add_packed(sums: Words, packed: Bytes, bits: int, sign: int) -> None:
+def add_packed_words(sums: Words, packed: Bytes, bits: int, sign: Any) -> None:
     # A constant width lets the loops vectorise.
     address = get_address(packed)
     if bits == 12:
@@ -127,4 +127,4 @@ def add_words(sums: Words, packed: Buffer, bits: int, sign: int = 1) -> None:
     array = view_bytes(packed)
     if sums.size % 2 or sums.size * bits > 8 * array.size:
         raise ValueError(f"{array.size} packed bytes do not cover {sums.size} sums in pairs")
-    _add_packed(sums, array, bits, sign)
+    add_packed_words(sums, array, bits, sign)

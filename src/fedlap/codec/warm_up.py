@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
+from fedlap.codec import field64, sketch_kernel
 from fedlap.codec.floats import add_scaled_delta, round_to_bits
 from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.ggml import KERNEL_TYPES, dequantise_to_bfloat16
@@ -28,8 +29,21 @@ from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
 
 
+def _compile_proof_kernels() -> None:
+    elements, matrix = np.zeros(1, np.uint64), np.zeros((1, 1), np.uint64)
+    field64.subtract_elements(elements, field64.compute_lagrange_basis(elements, np.uint64(0)))
+    field64.combine_rows(field64.multiply_rows(matrix, matrix), matrix)
+    field64.shift_evaluations(matrix, elements, elements)
+    field64.write_square_factors(np.zeros(0, np.uint32), 16, False, matrix)
+    packed = view_bytes(bytes(2 * sketch_kernel.GROUP_ROW_COUNT * sketch_kernel.ROW_WORD_COUNT))
+    for dtype in (np.uint16, np.uint32):
+        shifts, signs = np.zeros((0, 0), np.uint32), np.zeros((0, 0), np.uint16)
+        sketch_kernel.add_row_group(np.zeros((0, 0), dtype), packed, 16, shifts, signs)
+
+
 def compile_kernels() -> None:
     """Compile every kernel, or load it from Numba's cache on disk."""
+    _compile_proof_kernels()
     header = UpdateHeader(4, GROUP_PARAMETERS, "0" * 64, weight=1, step_count=1)
     payload = encode_update(np.zeros(GROUP_PARAMETERS, np.float32), header, seed=0)
     chunk = view_bytes(payload)[HEADER_SIZE_BYTES:]

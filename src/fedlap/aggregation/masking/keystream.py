@@ -87,3 +87,15 @@ def generate_normals(seed: bytes, start: int, count: int) -> NDArray[np.float64]
 
 def derive_seed(secret: bytes, purpose: bytes) -> bytes:
     return HKDF(hashes.SHA256(), SEED_SIZE_BYTES, salt=None, info=purpose).derive(secret)
+
+
+class Keystream:
+    """Reads the stream from counter 2 in order."""
+
+    def __init__(self, seed: bytes) -> None:
+        self._encryptor = Cipher(algorithms.AES(seed), modes.GCM(bytes(12))).encryptor()
+
+    def fill_array(self, output: NDArray[Any]) -> NDArray[Any]:
+        """Overwrite the flat array `output`, of at most 2 MiB, and return it."""
+        self._encryptor.update_into(_ZEROS[: output.nbytes], output.data.cast("B"))
+        return output
