@@ -1,6 +1,7 @@
 """GGUF files as a job's base: their values, their refusals, and a client that reads one in place."""
 
 import errno
+import json
 import os
 import struct
 from pathlib import Path
@@ -83,6 +84,9 @@ def test_frequency_factors_of_llama_3_are_applied(checkpoint, tmp_path):
         change_writer=lambda w: w.add_tensor("rope_freqs.weight", factors),
     )
     logits, _ = compute_logits(convert_to_directory(path, tmp_path / "model"))
+    # Transformers 4 reads only these two keys, and silently ignores `rope_parameters`.
+    config = json.loads((tmp_path / "model" / "config.json").read_text())
+    assert config["rope_theta"] == 1e4 and config["rope_scaling"]["long_factor"] == factors.tolist()
     assert torch.allclose(logits, expected, atol=1e-4) and not torch.allclose(
         logits, unscaled_logits, atol=0.1
     )

@@ -167,3 +167,27 @@ def test_a_model_past_a_limit_of_the_service_is_refused_before_any_blob_is_writt
 
     with pytest.raises(InvalidInputError, match=cause):
         import_checkpoint(tmp_path, lambda chunks: pytest.fail("a blob was written"))
+
+
+def test_single_file_beside_shards_is_refused_only_if_their_weights_differ(tmp_path):
+    tensors = {f"h.{layer}.weight": torch.randn(4, 4).bfloat16() for layer in range(2)}
+    directory = save_tensors(tmp_path / "model", tensors)
+    expected = import_checkpoint(directory, compute_chunks_digest)
+    weight_map = {name: f"shard-{index}.safetensors" for index, name in enumerate(tensors)}
+    (directory / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
+    assert import_checkpoint(directory, compute_chunks_digest) == expected
+
+    for name, shard_name in weight_map.items():
+        with pytest.raises(InvalidInputError, match="delete the outdated one"):
+            save_file({name: tensors[name] + 1}, directory / shard_name)
+            import_checkpoint(directory, compute_chunks_digest)
+    for name, shard_name in weight_map.items():
+        save_file({name: tensors[name]}, directory / shard_name)
+    assert import_checkpoint(directory, compute_chunks_digest) == expected
+
+
+def test_directory_with_only_a_gguf_file_gets_that_files_path_as_advice(tmp_path):
+    (tmp_path / "model-Q4_0.gguf").touch()
+
+    with pytest.raises(InvalidInputError, match=r"name that file, as in .*model-Q4_0\.gguf"):
+        import_checkpoint(tmp_path, compute_chunks_digest)

@@ -87,7 +87,7 @@ def parse_record(**record):
 def test_content_parts_role_case_and_numeric_client_ids_are_accepted(tmp_path):
     parts = [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]
     messages = [{"role": "User", "content": parts}, {"role": "assistant", "content": "c"}]
-    lines = [{"client_id": 7.0, "messages": messages, "rating": 5}, {"client_id": "x", "messages": []}]
+    lines = [{"client_id": 7.0, "messages": messages, "score": 5}, {"client_id": "x", "messages": []}]
     path = tmp_path / "chats.jsonl"
     path.write_text("\n".join(map(json.dumps, lines)))
 

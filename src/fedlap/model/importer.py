@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedlap.model.assets import CONFIG_FILE_NAME, read_asset_files
+from fedlap.model.assets import CONFIG_FILE_NAME, TEMPLATE_FILE_NAME, read_asset_files
 from fedlap.model.checkpoint import FROZEN_FILE_NAME, list_checkpoint_tensors, locate_checkpoint
 from fedlap.model.gguf.checkpoint import BASE_FILE_NAME, read_gguf_checkpoint
 from fedlap.model.gguf.values import open_tensor
@@ -26,7 +26,7 @@ from fedlap.model.tensor_file import (
     serialise_tensors,
 )
 from fedlap.model.value_sources import FileValues
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import compute_chunks_digest, compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.layout import (
     MAX_BLOCK_COUNT,
@@ -105,6 +105,23 @@ def _check_limits(layout: ModelLayout) -> None:
         if count > limit:
             raise InvalidInputError(f"{subject} has {count:,} {unit}; the limit is {limit:,}")
     decode_message(encoded_layout, ModelLayout)
+
+
+def compute_model_digests(name_or_directory: str, layout: ModelLayout) -> tuple[tuple[str, ...], str | None]:
+    """Return a model's digests of the blocks of `layout`, and that of its chat template."""
+    if (path := Path(name_or_directory)).is_file():
+        file, checkpoint = FileValues(path), read_gguf_checkpoint(path, checks_settings=False)
+        tensors, assets = [open_tensor(file, tensor) for tensor in checkpoint.tensors], checkpoint.assets
+    else:
+        path = locate_checkpoint(name_or_directory).directory
+        tensors, assets = list_checkpoint_tensors(path), read_asset_files(path)
+    tensors_by_name = {tensor.name: tensor for tensor in tensors if tensor.dtype in _NUMPY_DTYPES}
+    reader, template = _BlockReader(layout.dtype), assets.get(TEMPLATE_FILE_NAME)
+    blocks = (
+        filter(None, (tensors_by_name.get(item.name) for item in block.tensors)) for block in layout.blocks
+    )
+    block_digests = tuple(compute_chunks_digest(reader.read_block(block)) for block in blocks)
+    return block_digests, None if template is None else compute_digest(template)
 
 
 def import_checkpoint(

@@ -26,7 +26,8 @@ _TENSOR_NAME = re.compile(r"(?:blk\.(?P<layer>\d+)\.)?(?P<module>\w+)\.(?P<kind>
 _ROPE_FACTORS_NAME = "rope_freqs.weight"
 
 
-def _create_rope_parameters(header: GgufHeader, architecture: str, config: dict[str, Any]) -> dict[str, Any]:
+def _create_rope_settings(header: GgufHeader, architecture: str, config: dict[str, Any]) -> dict[str, Any]:
+    """Every release of Transformers reads these keys. Release 4 would silently ignore `rope_parameters`."""
     prefix, head_size = f"{architecture}.rope", config["head_dim"]
     if (dimension_count := header.get_value(f"{prefix}.dimension_count", int, head_size)) != head_size:
         raise InvalidInputError(
@@ -38,10 +39,10 @@ def _create_rope_parameters(header: GgufHeader, architecture: str, config: dict[
     )
     if scaling != "none" and factor not in (0, 1):
         raise InvalidInputError(f"{prefix}.scaling.type {scaling!r} with factor {factor:g} is not supported")
-    parameters = {"rope_type": "default", "rope_theta": header.get_value(f"{prefix}.freq_base", float, 1e4)}
+    settings: dict[str, Any] = {"rope_theta": header.get_value(f"{prefix}.freq_base", float, 1e4)}
     for tensor in header.reader.tensors:
         if tensor.name == _ROPE_FACTORS_NAME:  # Llama 3 has it. Only this type takes a divisor per frequency.
-            return parameters | {
+            settings["rope_scaling"] = {
                 "rope_type": "longrope",
                 "short_factor": tensor.data.tolist(),
                 "long_factor": tensor.data.tolist(),
@@ -49,7 +50,7 @@ def _create_rope_parameters(header: GgufHeader, architecture: str, config: dict[
                 "attention_factor": 1.0,
                 "original_max_position_embeddings": config["max_position_embeddings"],
             }
-    return parameters
+    return settings
 
 
 def create_config(header: GgufHeader) -> dict[str, Any]:
@@ -77,6 +78,7 @@ def create_config(header: GgufHeader) -> dict[str, Any]:
         "model_type": architecture,
         "architectures": [_CLASS_NAMES[architecture]],
         "dtype": "bfloat16",
+        "torch_dtype": "bfloat16",  # The name before Transformers 4.56.
         "num_hidden_layers": layer_count,
         "hidden_size": hidden_size,
         "intermediate_size": get_size("feed_forward_length"),
@@ -90,7 +92,7 @@ def create_config(header: GgufHeader) -> dict[str, Any]:
         "attention_bias": "blk.0.attn_output.bias" in names,
         "mlp_bias": "blk.0.ffn_up.bias" in names,
     }
-    return config | {"rope_parameters": _create_rope_parameters(header, architecture, config)}
+    return config | _create_rope_settings(header, architecture, config)
 
 
 def list_gguf_tensors(header: GgufHeader, config: dict[str, Any]) -> tuple[GgufTensor, ...]:

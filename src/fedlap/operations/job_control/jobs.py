@@ -12,6 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedlap.aggregation.sizing.planning import describe_privacy
+from fedlap.model.assets import CONFIG_FILE_NAME, read_json_object
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.importer import InspectModel
 from fedlap.model.provenance import describe_unfinished_version
@@ -26,6 +27,7 @@ from fedlap.operations.job_control.job_file import (
     read_job_file,
     require_model,
 )
+from fedlap.operations.job_control.origin_model import require_origin_model
 from fedlap.operations.job_control.origin_template import CompileTemplate, compile_missing_template
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.eligibility import Eligibility
@@ -120,6 +122,7 @@ async def validate_continuation(
 ) -> JobDescriptor:
     """Return the job in `path` as it would run if it were submitted with `origin`."""
     reference = VersionReference(*parse_version_reference(origin))
+    await require_origin_model(client, path, reference)
     return await _check_job_file(client, path, reference, compile_template)
 
 
@@ -195,6 +198,8 @@ async def submit_job_file(
     job_id = f"job-{secrets.token_hex(4)}"
     if origin is not None or spec.kind == "evaluation":
         reference = None if origin is None else VersionReference(*parse_version_reference(origin))
+        if reference is not None:
+            await require_origin_model(client, path, reference)
         table = await _compile_source_template(client, path, reference, compile_template)
         spec = await _load_submitted_spec(client, path)
         submission = JobSubmission(job_id, spec, None, reference, idempotency_key, after_job_id)
@@ -262,6 +267,12 @@ async def export_job(
     )
     warn_if_unfinished(export.version, export.round_count)
     warn_if_diverged(await client.get_job(export.job_id))
+    config = read_json_object(output_directory / CONFIG_FILE_NAME)
+    if "rope_parameters" in config and "rope_theta" not in config:
+        logger.warning(
+            "load this export with Transformers 5 or later: release 4 ignores `rope_parameters` in the "
+            "job's config.json, and silently computes other results"
+        )
     return export
 
 

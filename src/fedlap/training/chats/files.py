@@ -30,6 +30,7 @@ from fedlap.training.chats.lines import (
     open_lines,
     strip_line,
 )
+from fedlap.training.chats.ratings import UnknownScaleError
 from fedlap.training.chats.record_fields import quote_name
 from fedlap.training.chats.save_monitor import SaveMonitor
 
@@ -47,6 +48,10 @@ _MAX_READ_ATTEMPTS = 3
 """Limits the consecutive passes over a file that keeps changing."""
 
 
+class _InvalidFileError(InvalidInputError):
+    """A line shows that other lines of the file would be misread, so skipping it is not enough."""
+
+
 def _describe_error(error: Exception) -> str:
     if isinstance(error, UnicodeDecodeError | UnicodeEncodeError):
         return f"the text is not valid {error.encoding}"
@@ -60,7 +65,8 @@ def _parse_line(path: Path, line: bytes, line_number: int) -> Chat:
     try:
         return parse_chat(strip_line(line), line_number)
     except (ValueError, RecursionError) as error:
-        raise InvalidInputError(f"{path}, line {line_number}: {_describe_error(error)}") from None
+        error_class = _InvalidFileError if isinstance(error, UnknownScaleError) else InvalidInputError
+        raise error_class(f"{path}, line {line_number}: {_describe_error(error)}") from None
 
 
 def _compute_key(line: bytes) -> int:
@@ -348,6 +354,8 @@ class ChatFile:
                     continue
                 try:
                     chat = _parse_line(self._path, line, line_number)
+                except _InvalidFileError:
+                    raise
                 except InvalidInputError as error:
                     if strip_line(line) and _is_interrupted_append(line):
                         logger.warning("skipped the incomplete last line: %s", error)

@@ -12,6 +12,7 @@ import msgspec
 
 from fedlap.protocol.periods import UNDATED_DAY
 from fedlap.training.chats.dates import parse_creation_day
+from fedlap.training.chats.ratings import take_feedback
 from fedlap.training.chats.record_fields import (
     DECODER,
     TARGET_FLAGS,
@@ -60,15 +61,21 @@ class _Turn:
         return repr((message, self.unsupported_input, lost_names))
 
 
-def _read_target_flags(fields: Fields) -> bool:
-    """Return False if a flag excludes the message, or the whole record, from the targets."""
+def _read_target_flags(fields: Fields, is_chosen: bool = False) -> bool:
+    """Return False if a flag or a dislike excludes the message, or the whole record, from the targets."""
     fields.reserve_names(*_UNSUPPORTED_FIELDS)
     if (weight := fields.take_value(float | bool, "weight")) not in (None, 0, 1):
         raise ValueError("`weight` must be 0 or 1")
     flags = {name: _FLAG_VALUES.get(str(fields.unread.get(name)).lower()) for name in TARGET_FLAGS}
     for name in (name for name, flag in flags.items() if flag is not None):
         del fields.unread[name]
-    return weight != 0 and False not in flags.values()
+    is_target = weight != 0 and False not in flags.values()
+    is_decided = is_chosen or not is_target or True in (flags["label"], flags["kto_tag"])
+    if take_feedback(fields.unread, is_decided) != "down":
+        return is_target
+    if not fields.can_be_target:
+        raise ValueError("a message that is no reply has a dislike; move it to the reply that it rates")
+    return False
 
 
 def _find_lost_text(fields: Fields, ignored_names: dict[str, None] | None = None) -> str | None:
@@ -297,7 +304,8 @@ def parse_chat(line: bytes, line_number: int) -> Chat:
     msgspec.json.encode(values)  # Raises for an unpaired surrogate, which no tokenizer accepts.
     record = Fields(restore_number_texts(msgspec.convert(values, _Object), line))
     turns, arguments = _read_dialogue(record), _read_template_arguments(record)
-    is_target, client_id = _read_target_flags(record), record.take_value(str | int | float, "client_id")
+    is_target = _read_target_flags(record, is_chosen=bool(values.get("chosen")))
+    client_id = record.take_value(str | int | float, "client_id")
     if isinstance(client_id, float):  # pandas writes 7 as 7.0 if a value is missing.
         client_id = str(client_id).removesuffix(".0")
     day = parse_creation_day(record.unread.pop("created_at", None))

@@ -58,6 +58,10 @@ def quote_name(name: str) -> str:
     return f"`{name}`" if _PRINTABLE_NAME.fullmatch(name) else "(name omitted)"
 
 
+def normalise_name(name: str) -> str:
+    return re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name).strip().lower()
+
+
 def iterate_leaves(value: Any, skipped_keys: Collection[str] = ()) -> Iterator[Any]:
     """Yield the scalars in a JSON value, except null and blank strings."""
     if isinstance(value, dict | list):
@@ -147,7 +151,7 @@ class Fields:
     def iterate_unread_fields(self) -> Iterator[tuple[str, bool]]:
         """Yield (name, whether it is lost input) for the fields that have a value and are not metadata."""
         for name, value in self.unread.items():
-            key = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name).strip().lower()
+            key = normalise_name(name)
             is_requested = key in self._requested_names
             # A second list of messages is a copy if its texts are.
             leaves = list(iterate_leaves(value, _SPEAKER_KEYS if is_requested else ()))
