@@ -36,6 +36,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Training only the stripes, in 2 GB, on any architecture](trained-values-memory.md) |
 |  | [Targets under any chat template](training-targets.md) |
 |  | [No field of a chat record vanishes](chat-fields.md) |
+|  | [Four inputs that silently gave a wrong model](silent-inputs.md) |
 |  | [Where the time of real training goes](real-training-time.md) |
 | Privacy | [Secure aggregation: two parties, one upload](secure-aggregation.md) |
 |  | [Ring, stripes, noise and server rate](masking-parameters.md) |
