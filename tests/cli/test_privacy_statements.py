@@ -38,6 +38,15 @@ def test_validate_without_a_cluster_names_the_policy_that_it_assumes(job_path):
     assert "epsilon at most 8" in output and "epsilon 8, delta" in output
 
 
+def test_validate_states_its_prediction_in_json_too(job_path):
+    job_path.write_text(job_path.read_text().replace("= 4", "= 2000"))
+    document = json.loads(run_command("job", "validate", job_path, "--json").stdout)
+
+    assert document["expected_gain_nats"] > 0 and document["spec"]["clients_per_round"] == 2000
+    expected_text = f"expect about {document['expected_gain_share']:.0%} of the learning"
+    assert expected_text in " ".join(run_command("job", "validate", job_path).stdout.split())
+
+
 async def test_validate_submit_status_and_export_state_the_same_job(job_path, tmp_path):
     async def run_in_thread(*arguments):
         return await asyncio.to_thread(run_command, *arguments)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import subprocess
 import sys
 
@@ -67,7 +68,14 @@ async def test_the_command_exits_at_its_task_end_without_a_job(job: TinyJob) -> 
     chat_path = write_chats(job.directory / "chats.jsonl")
     options = ["--profile", profile_path, "--data", chat_path, "--directory", job.directory / "store"]
     command = [sys.executable, "-m", "fedlap", "client", *options, "--task-seconds", "1"]
-    assert (await asyncio.to_thread(subprocess.run, command, timeout=240)).returncode == 0
+    with chat_path.open("a") as file:
+        file.write("not a chat\n")
+
+    process = await asyncio.to_thread(subprocess.run, command, timeout=240, capture_output=True)
+
+    assert process.returncode == 0
+    entries = list(map(json.loads, process.stderr.splitlines()))
+    assert any(entry["level"] == "warning" and "invalid lines" in entry["message"] for entry in entries)
 
 
 def test_missing_options_are_named() -> None:

@@ -84,6 +84,7 @@ def run_client(
     from fedlap.client.attestation import Attestation, create_command_attestation, load_device_key
     from fedlap.client.bootstrap import Bootstrap, load_bootstrap
     from fedlap.client.runner import serve_client
+    from fedlap.runtime.logs import configure_logging
     from fedlap.runtime.node import run_until_signalled
     from fedlap.runtime.tasks import run_until_first_exit
     from fedlap.transport.config import AccessProfile, load_access_profile
@@ -111,6 +112,7 @@ def run_client(
     from fedlap.training.backend_choice import BackendOptions
     from fedlap.training.trainer import ChatTrainer
 
+    configure_logging()  # Indexing the chats can log warnings.
     backend_options = BackendOptions(backend, threads, int(memory_gb * 1e9))
     trainer = ChatTrainer(data, data_client_id, directory / "training.json", backend_options)
     client = serve_client(

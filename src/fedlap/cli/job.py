@@ -2,7 +2,7 @@
 
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -19,6 +19,9 @@ from fedlap.cli.options import (
 )
 from fedlap.cli.rehearse import rehearse_job
 
+if TYPE_CHECKING:
+    from fedlap.protocol.job import JobDescriptor
+
 app = typer.Typer(help="Validate, submit, observe, control and export jobs.", no_args_is_help=True)
 
 JobFile = Annotated[Path, typer.Argument(help="A TOML job file.")]
@@ -27,6 +30,20 @@ OriginOption = Annotated[
     str | None,
     typer.Option("--from", metavar="JOB[@VERSION]", help="Start from this version, not from `model`."),
 ]
+
+
+def _print_descriptor(job: "JobDescriptor", as_json: bool) -> None:
+    """The JSON form adds the predictions that the text has, which only a private training job gets."""
+    import msgspec
+
+    from fedlap.aggregation.sizing.tuning import estimate_gain_nats, estimate_gain_share
+    from fedlap.cli.display import format_descriptor
+
+    document = msgspec.to_builtins(job)
+    if job.guarantee and job.spec.kind == "training":
+        document["expected_gain_nats"] = estimate_gain_nats(job)
+        document["expected_gain_share"] = estimate_gain_share(job)
+    print_result(document, lambda _: format_descriptor(job), as_json)
 
 
 @app.command("validate")
@@ -40,7 +57,7 @@ def validate_job(
     import asyncio
 
     from fedlap.aggregation.fleet.eligible_clients import require_eligible_clients
-    from fedlap.cli.display import format_descriptor, format_eligible_clients
+    from fedlap.cli.display import format_eligible_clients
     from fedlap.operations.custody.key_holders import CLUSTER_POLICY_SOURCE, describe_policy, find_policy
     from fedlap.operations.job_control.job_file import choose_default_policy, load_job_file, validate_job_file
     from fedlap.operations.job_control.jobs import validate_continuation, validate_evaluation
@@ -62,13 +79,13 @@ def validate_job(
                 client, job_file, origin, compile_template=compile_origin_template
             ),
         )
-        return print_result(job, format_descriptor, as_json)
+        return _print_descriptor(job, as_json)
     if spec.kind == "evaluation":
         job = run_operator_call(
             profile,
             lambda client: validate_evaluation(client, job_file, compile_template=compile_origin_template),
         )
-        return print_result(job, format_descriptor, as_json)
+        return _print_descriptor(job, as_json)
     reply = found[0] if found else choose_default_policy(spec)
     source = f"Read from {found[1]}" if found else "Assumed, because no key holders answered"
     text = f"{describe_policy(reply.policy)} {source}." if reply else "The cluster has no key holders."
@@ -76,7 +93,7 @@ def validate_job(
         text += " The clients' spent and reserved budgets are not checked: that needs a running cluster."
     typer.echo(text, err=as_json)
     job = validate_job_file(job_file, inspect_model, reply, has_key_holders=reply is not None)
-    print_result(job, format_descriptor, as_json)
+    _print_descriptor(job, as_json)
 
 
 app.command("rehearse")(rehearse_job)
