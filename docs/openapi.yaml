@@ -843,6 +843,11 @@ components:
           maxProperties: 16
           default: {}
         priority: {type: number, minimum: 0.01, maximum: 100.0, default: 1.0}
+        commit_timeout_seconds:
+          anyOf:
+          - {type: number, minimum: 1, maximum: 10000000.0}
+          - {type: 'null'}
+          default: null
         periods:
           type: array
           items: {type: string}

@@ -108,6 +108,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Only clients whose attributes meet every condition are invited."""
     priority: Annotated[float, msgspec.Meta(ge=0.01, le=100)] = 1.0
     """Jobs that compete for clients fill their cohorts in proportion to it."""
+    commit_timeout_seconds: Annotated[float, msgspec.Meta(ge=1, le=1e7)] | None = None
+    """Without a commit for this long, other jobs get the clients that they need. None is at least 600."""
     periods: Periods = ()
     """Under a budget period: the job reads only their chats, and each of them pays for every update."""
 
