@@ -16,11 +16,11 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.layout import BlockLayout, ModelLayout
 from fedlap.protocol.node_messages import MergeRequest
 from fedlap.storage.blobs import BlobWriter
-from tests.support.aggregators import list_spool_files, run_aggregators
+from tests.support.aggregators import compute_update_size, list_spool_files, run_aggregators
 from tests.support.cluster import wait_until
 
-# The spool holds four updates of 36,166 bytes.
-SPOOL_LIMIT_BYTES = 150_000
+SPOOL_LIMIT_BYTES = compute_update_size() * 25 // 6
+"""Four updates."""
 
 
 @pytest.fixture
@@ -73,11 +73,11 @@ async def test_oldest_round_takes_the_space_of_a_later_one_whose_clients_send_ag
     status = await leader.get_status(leader.urls[0])
     assert status.get_incarnation("job-1") != replies[0].incarnation and status.rounds[1].new_client_ids == ()
     assert not await is_received(leader, "client-0", 2, later_payloads[0])
-    _, mean = await leader.seal_round(1)
-    np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads[:3]))
+    _, sums = await leader.seal_round(1)
+    np.testing.assert_array_equal(sums, leader.compute_expected_sums(payloads[:3]))
     await send_until_received(leader, "client-1", 2, later_payloads[1])
-    _, mean = await leader.seal_round(2)
-    np.testing.assert_array_equal(mean, leader.compute_expected_mean(later_payloads[1:2]))
+    _, sums = await leader.seal_round(2)
+    np.testing.assert_array_equal(sums, leader.compute_expected_sums(later_payloads[1:2]))
 
 
 async def test_late_upload_does_not_abort_a_seal_for_space(leader):
@@ -88,7 +88,7 @@ async def test_late_upload_does_not_abort_a_seal_for_space(leader):
     seal = await leader.freeze_round(1)
     assert not await is_received(leader, "late", 1, payload)
     await leader.select_updates(seal)
-    np.testing.assert_array_equal(await leader.reduce_mean(seal), leader.compute_expected_mean([payload] * 2))
+    np.testing.assert_array_equal(await leader.reduce_sums(seal), leader.compute_expected_sums([payload] * 2))
 
 
 async def test_late_upload_does_not_abort_a_slow_seal_that_advances(leader, monkeypatch):
@@ -100,9 +100,9 @@ async def test_late_upload_does_not_abort_a_slow_seal_that_advances(leader, monk
         patch.setattr("fedlap.aggregator.seal.service.time", SimpleNamespace(monotonic=lambda: -3600.0))
         seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    await leader.reduce_mean(seal)
+    await leader.reduce_sums(seal)
     assert not await is_received(leader, "late", 1, payload)
-    np.testing.assert_array_equal(await leader.reduce_mean(seal), leader.compute_expected_mean([payload] * 2))
+    np.testing.assert_array_equal(await leader.reduce_sums(seal), leader.compute_expected_sums([payload] * 2))
 
 
 @pytest.mark.parametrize("round_number", [1, 2])
@@ -160,14 +160,14 @@ async def test_merged_updates_free_their_files_and_count_exactly_once(leader, tm
         await send_until_received(leader, name, 1, payloads[name])
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    expected_mean = leader.compute_expected_mean([payloads[name] for name in "abcdefg"])
-    np.testing.assert_array_equal(await leader.reduce_mean(seal), expected_mean)
+    expected_sums = leader.compute_expected_sums([payloads[name] for name in "abcdefg"])
+    np.testing.assert_array_equal(await leader.reduce_sums(seal), expected_sums)
     # Building this sum again would read fewer updates than the four subtractions.
     seal = await leader.freeze_round(1)
     seal.holders[leader.urls[0]] = [item for item in seal.contributions if item.client_id in "abc"]
     await leader.select_updates(seal)
-    expected_mean = leader.compute_expected_mean([payloads[name] for name in "abc"])
-    np.testing.assert_array_equal(await leader.reduce_mean(seal), expected_mean)
+    expected_sums = leader.compute_expected_sums([payloads[name] for name in "abc"])
+    np.testing.assert_array_equal(await leader.reduce_sums(seal), expected_sums)
 
 
 async def test_selection_without_a_merged_update_has_the_merged_updates_sent_again(leader):
@@ -177,7 +177,7 @@ async def test_selection_without_a_merged_update_has_the_merged_updates_sent_aga
     seal.holders[leader.urls[0]] = [item for item in seal.contributions if item.client_id != "a"]
     await leader.select_updates(seal)
     with pytest.raises(UnavailableError, match="lack of spool space"):
-        await leader.reduce_mean(seal)
+        await leader.reduce_sums(seal)
     status = await leader.get_status(leader.urls[0])
     assert (
         status.get_incarnation("job-1") != first_status.get_incarnation("job-1")
@@ -190,8 +190,8 @@ async def test_selection_without_a_merged_update_has_the_merged_updates_sent_aga
     )
     for name in "bc":
         await send_until_received(leader, name, 1, payloads[name])
-    _, mean = await leader.seal_round(1)
-    np.testing.assert_array_equal(mean, leader.compute_expected_mean([payloads["b"], payloads["c"]]))
+    _, sums = await leader.seal_round(1)
+    np.testing.assert_array_equal(sums, leader.compute_expected_sums([payloads["b"], payloads["c"]]))
 
 
 async def test_spool_limit_follows_the_free_disk_space(tmp_path, monkeypatch):

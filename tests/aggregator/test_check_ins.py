@@ -7,7 +7,6 @@ import time
 from types import SimpleNamespace
 from unittest import mock
 
-import numpy as np
 import pytest
 
 from fedlap.aggregator import state as aggregator_state
@@ -207,7 +206,7 @@ async def test_long_replies_count_against_a_clients_request_rate(
 ):
     for number in range(1, MAX_MANIFESTS_PER_REPLY + 1):
         seal = Seal(seals.SealLabel("job-1", number, leader.epoch, number), {})
-        await leader.commit_version(seal, np.float32(1e-3), leader.urls[:1])
+        await leader.commit_version(seal, leader.urls[:1])
     rounds = (AnnouncedRound(MAX_MANIFESTS_PER_REPLY + 1, ("member",), 60.0),)
     await exchange_reports(leader, latest_version=MAX_MANIFESTS_PER_REPLY, rounds=rounds)
     now, sleep = time.monotonic(), mock.AsyncMock()
@@ -235,7 +234,7 @@ async def test_invited_client_gets_the_final_version_after_the_next_job_has_star
     await leader.send_upload("member", 1, leader.create_payload(1, 0))
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    await leader.commit_version(seal, await leader.reduce_mean(seal))
+    await leader.commit_version(seal)
     chain, leader.ended_job_ids = leader.chain, ("job-1",)
     await leader.push_view()
     await leader.start_job(job_id="job-2")

@@ -16,11 +16,11 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.node_messages import JobView
 from tests.aggregator.test_check_ins import exchange_reports, send_check_in, start_poll
-from tests.support.aggregators import run_aggregators
+from tests.support.aggregators import compute_update_size, run_aggregators
 from tests.support.cluster import create_http_client, wait_until
 
 ALERTS_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
-SPOOL_LIMIT_BYTES = 150_000
+SPOOL_LIMIT_BYTES = compute_update_size() * 25 // 6
 """Four updates."""
 
 
@@ -57,10 +57,8 @@ async def test_interleaved_seals_of_one_round_number_sum_only_their_own_job(lead
     for item, seal in zip(leaders, seals, strict=True):
         await item.select_updates(seal)
     for item, seal, payload in zip(leaders, seals, payloads, strict=True):
-        np.testing.assert_array_equal(
-            mean := await item.reduce_mean(seal), item.compute_expected_mean([payload])
-        )
-        await item.commit_version(seal, mean)
+        np.testing.assert_array_equal(await item.reduce_sums(seal), item.compute_expected_sums([payload]))
+        await item.commit_version(seal)
 
 
 async def test_full_quota_leaves_the_other_job_its_own(tmp_path):
@@ -125,8 +123,8 @@ async def test_new_job_takes_its_quota_from_a_full_spool_and_keeps_its_incarnati
         second = await start_second_job(leader)
         reply, status = await wait_until(send_upload, 10), await leader.get_status(leader.urls[0])
         assert reply.incarnation == status.incarnation != status.get_incarnation("job-1")
-        _, mean = await leader.seal_round(1)
-        np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads[:2]))
+        _, sums = await leader.seal_round(1)
+        np.testing.assert_array_equal(sums, leader.compute_expected_sums(payloads[:2]))
 
 
 async def test_unreadable_job_fails_no_exchange(leader):
@@ -135,7 +133,7 @@ async def test_unreadable_job_fails_no_exchange(leader):
     await leader.push_view()
     assert (await exchange_reports(leader, job_id="unreadable")).unadopted_job_ids == {"unreadable"}
     await leader.send_upload("client", 1, payload := leader.create_payload(1, 0))
-    np.testing.assert_array_equal((await leader.seal_round(1))[1], leader.compute_expected_mean([payload]))
+    np.testing.assert_array_equal((await leader.seal_round(1))[1], leader.compute_expected_sums([payload]))
 
 
 async def test_poll_is_woken_only_by_its_own_job_and_follows_a_move(leader):

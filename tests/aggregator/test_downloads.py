@@ -74,7 +74,7 @@ async def test_download_waits_for_the_view_that_names_it(leader, monkeypatch):
     await leader.send_upload("client", 1, leader.create_payload(1, 0))
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[1:])
+    await leader.commit_version(seal, leader.urls[1:])
     digest = leader.chain.manifests[1].change.patch
     request = asyncio.create_task(leader.download_path(BLOB_PATH.format(digest=digest)))
     assert not (await asyncio.wait([request], timeout=0.1))[0]

@@ -75,7 +75,7 @@ async def test_failure_case_10_late_upload_counts_at_most_once(leader, kind, has
         else:
             await request
 
-    means = {}
+    sums = {}
     for number in (1, 2):
         await send_late_upload(f"before seal {number}")
         if has_leader_change:
@@ -89,15 +89,15 @@ async def test_failure_case_10_late_upload_counts_at_most_once(leader, kind, has
         await send_late_upload(f"selected {number}")
         if has_leader_change:
             with pytest.raises(FencedError):
-                await leader.reduce_mean(abandoned_seal)
-        means[number] = await leader.reduce_mean(seal)
+                await leader.reduce_sums(abandoned_seal)
+        sums[number] = await leader.reduce_sums(seal)
         await send_late_upload(f"reduced {number}")
-        await leader.commit_version(seal, means[number])
+        await leader.commit_version(seal)
     await send_late_upload("after seal 2")
 
     counted = list(payloads.values()) if is_retry else [payloads["before seal 1"]]
-    np.testing.assert_array_equal(means[1], leader.compute_expected_mean(punctual[1] + counted))
-    np.testing.assert_array_equal(means[2], leader.compute_expected_mean(punctual[2]))
+    np.testing.assert_array_equal(sums[1], leader.compute_expected_sums(punctual[1] + counted))
+    np.testing.assert_array_equal(sums[2], leader.compute_expected_sums(punctual[2]))
     expected_statuses = dict(EXPECTED_STATUS_BY_MOMENT)
     if is_retry:
         expected_statuses = dict.fromkeys(payloads, "counted") | {"before seal 1": "received"}
@@ -110,7 +110,7 @@ async def test_held_upload_counts_when_the_seal_is_abandoned(leader, ending):
     await leader.send_upload("punctual", 1, payloads[0])
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    await leader.reduce_mean(seal)
+    await leader.reduce_sums(seal)
     request = asyncio.create_task(leader.send_upload("late", 1, payloads[1]))
     await wait_for_update(leader, 0, "late")
     if ending == "unfreeze":
@@ -120,8 +120,8 @@ async def test_held_upload_counts_when_the_seal_is_abandoned(leader, ending):
         await leader.push_view()
         await leader.assign_clients([], leader.urls[0])
     assert (await request).status == "received"
-    _, mean = await leader.seal_round(1)
-    np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads))
+    _, sums = await leader.seal_round(1)
+    np.testing.assert_array_equal(sums, leader.compute_expected_sums(payloads))
 
 
 async def test_staleness_is_judged_when_the_request_arrives(leader):
@@ -147,7 +147,7 @@ async def test_ticket_ahead_of_the_view_is_retried(leader, monkeypatch):
     await leader.send_upload("client", 1, leader.create_payload(1, 0))
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[:1])
+    await leader.commit_version(seal, leader.urls[:1])
     payload = leader.create_payload(3, 0)
     with pytest.raises(UnavailableError, match="not open here yet"):
         await leader.send_upload("client", 3, payload, 1)
@@ -178,7 +178,7 @@ async def test_aggregator_that_missed_the_end_of_a_job_never_denies_a_counted_up
     await leader.send_upload("client", 1, payload)
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    await leader.commit_version(seal, await leader.reduce_mean(seal), leader.urls[:1])
+    await leader.commit_version(seal, leader.urls[:1])
     leader.ended_job_ids = ("job-1",)
     if is_expired:
         del leader.job_views["job-1"]  # The aggregator then cannot load the job's end.

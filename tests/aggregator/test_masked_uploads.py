@@ -1,4 +1,4 @@
-"""Masked uploads on real aggregators, with a real key holder."""
+"""The key holders' check of uploads on real aggregators."""
 
 import asyncio
 
@@ -9,12 +9,9 @@ from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, compute_
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker
-from fedlap.key_holder.server import run_key_holder
-from fedlap.operations.cluster.provisioning import get_node_directory
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.runtime.key_holders import KeyHolderClient
-from tests.coordinator.fleet import run_tasks
 from tests.support.aggregators import (
     find_spool_file,
     list_spool_files,
@@ -30,13 +27,8 @@ DELTA = np.random.default_rng(1).normal(0, 1e-3, PARAMETER_COUNT).astype(np.floa
 
 @pytest.fixture
 async def leader(tmp_path):
-    async with (
-        run_aggregators(tmp_path, aggregator_count=2) as leader,
-        run_tasks([run_key_holder(get_node_directory(tmp_path, "key-holder-1"))]),
-    ):
-        await leader.start_job(
-            PARAMETER_COUNT, secure_aggregation=True, clients_per_round=16, update_rms=1e-3
-        )
+    async with run_aggregators(tmp_path, aggregator_count=2) as leader:
+        await leader.start_job(PARAMETER_COUNT, clients_per_round=16, upload_bits="auto")
         leader.cohort_ids = [f"client-{index}" for index in range(16)]
         yield leader
 
@@ -47,12 +39,8 @@ async def list_offered_ids(leader):
 
 
 async def test_the_unmasked_sum_is_the_mean_of_the_selection_whichever_aggregator_adds_an_update(leader):
-    payloads = {
-        client_id: leader.create_masked_payload(client_id, 1, DELTA) for client_id in leader.cohort_ids
-    }
-    await leader.send_upload(
-        "late", 1, late := leader.create_masked_payload("late", 1, -DELTA), body=late[:-1]
-    )
+    payloads = {client_id: leader.encode_update(client_id, 1, DELTA) for client_id in leader.cohort_ids}
+    await leader.send_upload("late", 1, late := leader.encode_update("late", 1, -DELTA), body=late[:-1])
     for index, (client_id, payload) in enumerate(payloads.items()):
         for aggregator_index in {index % 2, 1}:
             assert (await leader.send_upload(client_id, 1, payload, aggregator_index)).status == "received"
@@ -79,18 +67,15 @@ async def test_the_unmasked_sum_is_the_mean_of_the_selection_whichever_aggregato
     assert np.std(mean - get_block_values(leader.job, 0).gather(DELTA)) < 5e-5
 
 
-async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(leader, monkeypatch):
-    monkeypatch.setattr("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 60)
-    honest = leader.create_masked_payload("client-0", 1, DELTA)
-    payload = leader.create_masked_payload("client-1", 1, DELTA)
+async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(leader):
+    honest = leader.encode_update("client-0", 1, DELTA)
+    payload = leader.encode_update("client-1", 1, DELTA)
     random_words = np.random.default_rng(1).bytes(len(payload) - PREFIX_SIZE_BYTES)
     replies = [
         await leader.send_upload("client-0", 1, honest),
         await leader.send_upload("client-1", 1, payload[:PREFIX_SIZE_BYTES] + random_words),
         await leader.send_upload("client-1", 1, payload),
-        await leader.send_upload(
-            "client-2", 1, leader.create_masked_payload("client-2", 1, DELTA, credential="")
-        ),
+        await leader.send_upload("client-2", 1, leader.encode_update("client-2", 1, DELTA, credential="")),
     ]
     assert [reply.reason for reply in replies] == [None, "values", "repeated", "envelope"]
     assert await list_offered_ids(leader) == ["client-0"]
@@ -106,8 +91,9 @@ async def test_a_refusal_that_follows_the_answer_is_given_to_the_next_query(lead
     async def has_empty_spool():
         return (await leader.get_status(leader.urls[0])).spool_bytes == 0
 
+    monkeypatch.setattr("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 0.1)
     monkeypatch.setattr(KeyHolderClient, "check_updates", check_after_release)
-    payload = leader.create_masked_payload("client-0", 1, DELTA, credential="")
+    payload = leader.encode_update("client-0", 1, DELTA, credential="")
     receipt = await leader.send_upload("client-0", 1, payload)
     is_released.set()
     await wait_until(has_empty_spool)
@@ -117,7 +103,6 @@ async def test_a_refusal_that_follows_the_answer_is_given_to_the_next_query(lead
 
 
 async def test_the_refusal_of_an_earlier_payload_is_not_the_answer_to_another(leader, monkeypatch):
-    monkeypatch.setattr("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 60)
     waiting_uploads, wait_for_verdicts, check_updates = (
         [],
         OpenRound.wait_for_verdicts,
@@ -134,8 +119,8 @@ async def test_the_refusal_of_an_earlier_payload_is_not_the_answer_to_another(le
 
     monkeypatch.setattr(OpenRound, "wait_for_verdicts", record_wait)
     monkeypatch.setattr(KeyHolderClient, "check_updates", check_once_both_wait)
-    refused = leader.create_masked_payload("client-0", 1, DELTA, credential="")
-    valid = leader.create_masked_payload("client-0", 1, DELTA)
+    refused = leader.encode_update("client-0", 1, DELTA, credential="")
+    valid = leader.encode_update("client-0", 1, DELTA)
     first_request = asyncio.create_task(leader.send_upload("client-0", 1, refused))
     await wait_until(lambda: waiting_uploads)
     assert (await leader.send_upload("client-0", 1, valid)).status == "partial"
@@ -147,8 +132,9 @@ async def test_an_update_waits_on_its_aggregator_while_the_key_holders_are_unrea
     async def refuse_request(*_):
         raise UnavailableError("connection refused")
 
-    first, second = (leader.create_masked_payload("client-0", 1, DELTA) for _ in range(2))
+    first, second = (leader.encode_update("client-0", 1, DELTA) for _ in range(2))
     with monkeypatch.context() as patch:
+        patch.setattr("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 0.1)
         patch.setattr(KeyHolderClient, "check_updates", refuse_request)
         assert (await leader.send_upload("client-0", 1, first)).status == "received"
         assert "earlier update" in (await leader.send_upload("client-0", 1, second)).message
@@ -165,7 +151,7 @@ async def test_the_key_holders_get_a_hint_while_the_body_is_arriving(leader, mon
         "prepare_check",
         lambda checker, hint: hints.append(hint) or prepare_check(checker, hint),
     )
-    payload = leader.create_masked_payload("client-0", 1, DELTA)
+    payload = leader.encode_update("client-0", 1, DELTA)
     request, resume = await start_stalled_upload(leader, "client-0", 1, payload, len(payload) - 100)
     assert [hint.prefix for hint in await wait_until(lambda: hints)] == [payload[:PREFIX_SIZE_BYTES]]
     resume.set()
@@ -174,9 +160,9 @@ async def test_the_key_holders_get_a_hint_while_the_body_is_arriving(leader, mon
 
 
 async def test_no_spool_file_outlives_its_round(leader, tmp_path):
-    await leader.send_upload("client-0", 1, leader.create_masked_payload("client-0", 1, DELTA))
+    await leader.send_upload("client-0", 1, leader.encode_update("client-0", 1, DELTA))
     assert len(list_spool_files(tmp_path)) == 1
-    await leader.commit_version(await leader.freeze_round(1), np.zeros_like(DELTA))
+    await leader.commit_version(await leader.freeze_round(1))
     await wait_until(lambda: not list_spool_files(tmp_path))
 
 
@@ -189,7 +175,7 @@ async def test_an_update_on_two_aggregators_shows_the_key_holders_one_set_of_sum
         lambda checker, query: queries.append(query) or check_envelope(checker, query),
     )
     for client_id in ("client-0", "client-1"):
-        payload = leader.create_masked_payload(client_id, 1, DELTA)
+        payload = leader.encode_update(client_id, 1, DELTA)
         for aggregator_index in range(2):
             await leader.send_upload(client_id, 1, payload, aggregator_index)
 
@@ -202,7 +188,7 @@ async def test_an_update_on_two_aggregators_shows_the_key_holders_one_set_of_sum
 
 @pytest.mark.parametrize("offset", [6, get_sum_offset(10, 16), 100_001])
 async def test_a_damaged_update_is_dropped_and_accepted_again(leader, offset):
-    payloads = [leader.create_masked_payload(f"client-{index}", 1, DELTA) for index in range(2)]
+    payloads = [leader.encode_update(f"client-{index}", 1, DELTA) for index in range(2)]
 
     async def seal_both_updates():
         for index, payload in enumerate(payloads):
@@ -224,6 +210,4 @@ async def test_a_damaged_update_is_dropped_and_accepted_again(leader, offset):
         with pytest.raises(UnavailableError, match="disk damaged the upload"):
             await leader.send_upload("client-0", 1, payloads[0])
         seal = await seal_both_updates()
-    sums = await leader.reduce_sums(seal)
-    leader.scheme.fold_updates(expected := np.zeros_like(sums), 0, payloads)
-    np.testing.assert_array_equal(sums, expected)
+    np.testing.assert_array_equal(await leader.reduce_sums(seal), leader.compute_expected_sums(payloads))

@@ -25,7 +25,7 @@ async def test_ranges_are_reported_and_the_last_one_completes_the_update(leader)
     assert (reply.status, reply.offset, reply.held_ranges) == ("partial", 500, held_ranges)
     assert await leader.send_upload("client", 1, payload, method="GET") == reply
     assert (await send_range(leader, payload, 400, 20_000)).status == "received"
-    np.testing.assert_array_equal((await leader.seal_round(1))[1], leader.compute_expected_mean([payload]))
+    np.testing.assert_array_equal((await leader.seal_round(1))[1], leader.compute_expected_sums([payload]))
 
 
 async def test_a_range_supersedes_only_the_requests_that_it_overlaps(leader):

@@ -50,8 +50,8 @@ async def send_again(leader, client_id, payload):
 
 
 async def assert_round_counts(leader, payloads):
-    _, mean = await leader.seal_round(1)
-    np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads))
+    _, sums = await leader.seal_round(1)
+    np.testing.assert_array_equal(sums, leader.compute_expected_sums(payloads))
 
 
 def fail_reads(path, monkeypatch):
@@ -83,7 +83,7 @@ async def test_seal_drops_a_damaged_update_and_counts_it_once_it_is_sent_again(l
         seal = await leader.freeze_round(1)
         await leader.select_updates(seal)
         with pytest.raises(UnavailableError, match="1 selected updates are damaged"):
-            await leader.reduce_mean(seal)
+            await leader.reduce_sums(seal)
     status = await leader.get_status(leader.urls[0])
     assert status.get_incarnation("job-1") != replies[0].incarnation
     assert status.rounds[0].new_client_ids == ("client-1", "client-2")
@@ -91,7 +91,7 @@ async def test_seal_drops_a_damaged_update_and_counts_it_once_it_is_sent_again(l
     assert (reply.status, reply.incarnation) == ("received", status.get_incarnation("job-1"))
     await send_again(leader, "client-0", payloads[0])
     with pytest.raises(FencedError):
-        await leader.reduce_mean(seal)
+        await leader.reduce_sums(seal)
     await assert_round_counts(leader, payloads)
 
 

@@ -8,29 +8,10 @@ from fedlap.aggregation.schemes.scheme import UpdateTerms
 from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregator.upload.accumulator import FOLD_BATCH_SIZE, create_segments, plan_fold
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload
-from fedlap.codec.fold import fold_updates, get_fraction_bits
 from fedlap.protocol.errors import InvalidInputError
 
 
-@pytest.mark.parametrize(
-    "values",
-    [
-        [0, 0],
-        [-(2**31), 2**31 - 1],
-        [2**31, 1],
-        [-(2**31) - 1, 1],
-        [3 << 40, -5 << 35],
-        [-(2**63), 0],
-        [-(2**63), 2**63 - 1],
-    ],
-)
-def test_plain_sums_round_trip(values):
-    sums = np.zeros(2, np.int64)
-    assert add_encoded_sums(sums, bytes(encode_sums(np.array(values, np.int64), 7))) == 7
-    assert sums.tolist() == values
-
-
-@pytest.mark.parametrize("dtype", [np.int64, np.uint16])
+@pytest.mark.parametrize("dtype", [np.uint16, np.uint32])
 def test_sums_with_another_version_or_size_are_refused(dtype):
     encoded = bytes(encode_sums(np.arange(4, dtype=dtype), 1))
     for malformed in (b"", b"\x02" + encoded[1:], encoded[:-2], encoded + bytes(8)):
@@ -41,11 +22,12 @@ def test_sums_with_another_version_or_size_are_refused(dtype):
 async def test_sum_depends_only_on_the_selection(leader, tmp_path):
     """Uploads arrive in random pieces while segments fold their prefixes and answer other selections."""
     generator, parameter_count = random.Random(1), 600_001
-    await leader.start_job(parameter_count, "job-2")
-    fraction_bits = get_fraction_bits(leader.job)
+    await leader.start_job(parameter_count, "job-2", upload_bits=16)
     payloads = {}
     for seed in range(2 * FOLD_BATCH_SIZE):
-        payload = leader.create_payload(1, seed, bits=generator.choice([2, 4]))
+        payload = leader.encode_update(
+            "client", 1, np.zeros(parameter_count, np.float32), width=generator.choice(leader.scheme.widths)
+        )
         validator = leader.scheme.create_validator(
             UpdateTerms(round=1, base_digest=leader.get_base_digest(1)), len(payload)
         )
@@ -53,12 +35,12 @@ async def test_sum_depends_only_on_the_selection(leader, tmp_path):
         payloads[SpooledUpload(Spool(tmp_path, 0), f"client-{seed}", digest, len(payload), validator)] = (
             payload
         )
-    segments = create_segments(parameter_count, leader.scheme)
+    segments = create_segments(leader.scheme.count_sums(parameter_count), leader.scheme)
     live_uploads, has_folded_prefix = list(payloads), False
     for step in range(600):
         upload, segment = generator.choice(live_uploads), generator.choice(segments)
         offset = upload.received_bytes
-        upload.write(offset, memoryview(payloads[upload])[offset : offset + generator.randrange(70_000)])
+        upload.write(offset, memoryview(payloads[upload])[offset : offset + generator.randrange(250_000)])
         if step % 100 == 99 and upload.contribution is None:
             upload.is_discarded = True
             live_uploads.remove(upload)
@@ -70,8 +52,8 @@ async def test_sum_depends_only_on_the_selection(leader, tmp_path):
             selection = frozenset(
                 each for each in live_uploads if each.contribution and generator.random() < 0.9
             )
-            expected = np.zeros(segment.stop - segment.start, np.int64)
-            fold_updates(expected, segment.start, [payloads[each] for each in selection], fraction_bits)
+            expected = np.zeros(segment.stop - segment.start, leader.scheme.sum_dtype)
+            leader.scheme.fold_updates(expected, segment.start, [payloads[each] for each in selection])
             np.testing.assert_array_equal(segment.read_sums(selection, segment.start, segment.stop), expected)
     assert has_folded_prefix
     for upload in payloads:

@@ -8,13 +8,19 @@ import numpy as np
 import pytest
 
 from fedlap import failpoints
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.schemes.scheme import UpdateTerms
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_LENGTH_HEADER
 from fedlap.protocol.errors import ForbiddenError, InvalidInputError, UnavailableError
 from fedlap.transport.tls import transfers
-from tests.support.aggregators import list_spool_files, run_aggregators, start_stalled_upload
+from tests.support.aggregators import (
+    PARAMETER_COUNT,
+    compute_update_size,
+    list_spool_files,
+    run_aggregators,
+    start_stalled_upload,
+)
 from tests.support.cluster import create_http_client, wait_until
 
 
@@ -24,8 +30,8 @@ def shorten_check_interval(monkeypatch):
 
 
 async def assert_round_counts(leader, payloads):
-    _, mean = await leader.seal_round(1)
-    np.testing.assert_array_equal(mean, leader.compute_expected_mean(payloads))
+    _, sums = await leader.seal_round(1)
+    np.testing.assert_array_equal(sums, leader.compute_expected_sums(payloads))
 
 
 async def wait_for_spool_size(leader, size_bytes):
@@ -35,9 +41,13 @@ async def wait_for_spool_size(leader, size_bytes):
     await wait_until(has_size)
 
 
-async def test_mean_is_exact_for_mixed_widths_over_several_segments(leader):
+async def test_sum_is_exact_for_mixed_widths_over_several_segments(leader):
     await leader.start_job(600_001, "job-2", upload_bits=16)
-    payloads = [leader.create_payload(1, seed, bits=(2, 4, 8, 16)[seed % 4]) for seed in range(37)]
+    delta, widths = np.full(600_001, 1e-4, np.float32), leader.scheme.widths
+    payloads = [
+        leader.encode_update(f"client-{index}", 1, delta, width=widths[index % len(widths)])
+        for index in range(37)
+    ]
     await asyncio.gather(
         *(
             leader.send_upload(f"client-{index}", 1, payload, index % 5 // 4)
@@ -46,9 +56,9 @@ async def test_mean_is_exact_for_mixed_widths_over_several_segments(leader):
     )
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    for range_size in (2**20, 100_003):
+    for range_size in (2**20, 102_400):
         np.testing.assert_array_equal(
-            await leader.reduce_mean(seal, range_size), leader.compute_expected_mean(payloads)
+            await leader.reduce_sums(seal, range_size), leader.compute_expected_sums(payloads)
         )
 
 
@@ -60,7 +70,7 @@ async def test_folded_prefixes_of_unfinished_and_invalid_uploads_leave_the_sum(l
         folded_ids.update(upload.client_id for upload in uploads)
 
     monkeypatch.setattr(Segment, "set_uploads", record_fold)
-    await leader.start_job(600_001, "job-2")
+    await leader.start_job(600_001, "job-2", upload_bits=16)
     payloads = [leader.create_payload(1, seed) for seed in range(40)]
     for index, payload in reversed(list(enumerate(payloads))):
         await leader.send_upload(f"client-{index}", 1, payload, body=payload[:-100])
@@ -112,47 +122,22 @@ async def test_second_payload_never_replaces_a_complete_one(leader):
     await assert_round_counts(leader, [first])
 
 
-@pytest.mark.parametrize("bits", [4, 16])
-async def test_failure_case_14_non_finite_or_huge_update_leaves_the_sum_unchanged(leader, bits):
-    await leader.start_job(job_id="job-2", upload_bits=bits)
-    valid = leader.create_payload(1, 0)
+async def test_failure_case_14_huge_update_leaves_the_sum_unchanged(leader):
+    valid, payload = leader.create_payload(1, 0), leader.create_payload(1, 1)
     await leader.send_upload("valid", 1, valid)
-    for index, value in enumerate([np.nan, np.inf, -np.inf, 1e3]):
-        delta = np.zeros(70_001, np.float32)
-        delta[-1] = value
-        reply = await leader.send_upload(
-            f"client-{index}", 1, leader.create_payload(1, 1, delta=delta, bits=bits)
-        )
-        assert (reply.status, reply.reason) == ("invalid", "values")
-    assert (await leader.get_status(leader.urls[0])).rounds[0].refusal_counts == {"values": 4}
+    huge = payload[:2000] + np.random.default_rng(1).bytes(20_000) + payload[22_000:]
+    reply = await leader.send_upload("client", 1, huge)
+    assert reply.status == "invalid" and reply.reason == "values"
+    assert (await leader.get_status(leader.urls[0])).rounds[0].refusal_counts == {"values": 1}
     await assert_round_counts(leader, [valid])
 
 
-@pytest.mark.parametrize(
-    ("upload_bits", "max_bits", "refused_bits"), [("auto", 4, 8), (2, 2, 4), (4, 4, 16), (8, 8, 16)]
-)
-async def test_plain_update_above_upload_bits_is_invalid(leader, upload_bits, max_bits, refused_bits):
-    await leader.start_job(job_id="job-2", upload_bits=upload_bits)
-    reply = await leader.send_upload("client", 1, leader.create_payload(1, 0, bits=refused_bits))
-    assert (reply.status, reply.reason) == ("invalid", "size")
-    assert "upload_bits" in reply.message
-    payloads = [leader.create_payload(1, seed, bits=bits) for seed, bits in enumerate((2, max_bits))]
-    for index, payload in enumerate(payloads):
-        assert (await leader.send_upload(f"client-{index}", 1, payload)).status == "received"
-    await assert_round_counts(leader, payloads)
-
-
-async def test_failure_case_15_weight_outside_the_cap_is_refused(leader):
-    for weight in (0, -1, leader.job.max_update_weight + 1, 2**62):
-        reply = await leader.send_upload(f"client{weight}", 1, leader.create_payload(1, 0, weight=weight))
-        assert (reply.status, reply.reason) == ("invalid", "weight")
-    assert (await leader.freeze_round(1)).contributions == []
-
-
 async def test_wrong_base_size_digest_and_format_are_named(leader):
-    payload = leader.create_payload(1, 0)
+    payload, delta = leader.create_payload(1, 0), np.zeros(PARAMETER_COUNT, np.float32)
     replies = [
-        await leader.send_upload("a", 1, leader.create_payload(1, 0, base_digest="0" * 64)),
+        await leader.send_upload(
+            "a", 1, leader.encode_update("a", 1, delta, terms=UpdateTerms(round=1, base_digest="0" * 64))
+        ),
         await leader.send_upload("b", 1, payload[:-1]),
         await leader.send_upload("c", 1, payload, headers={UPLOAD_LENGTH_HEADER: str(2**60)}),
         await leader.send_upload("d", 1, payload, body=payload + b"x"),
@@ -213,18 +198,11 @@ async def test_ticket_of_an_earlier_format_is_refused(leader, prefix):
         await leader.send_upload("client", 1, leader.create_payload(1, 0), headers=headers)
 
 
-async def test_plain_update_of_round_1_is_invalid_in_round_2_with_the_same_base(leader):
-    terms = UpdateTerms(round=1, base_digest=leader.get_base_digest(2))
-    encoder = leader.scheme.create_encoder(UpdateMetadata(terms=terms, width=4, step_count=1, weight=1), b"s")
-    payload = bytes(encoder.encode_update(np.full(len(leader.blocks[0]), 1e-4, np.float32)))
+async def test_update_of_round_1_is_invalid_in_round_2_with_the_same_base(leader):
+    payload = leader.create_payload(1, 0)
+    assert leader.get_base_digest(1) == leader.get_base_digest(2)
     assert (await leader.send_upload("client", 1, payload)).status == "received"
     reply = await leader.send_upload("client", 2, payload)
-    assert (reply.status, reply.reason) == ("invalid", "base")
-
-
-@pytest.mark.parametrize("round_number", [1, 2])
-async def test_plain_update_with_round_0_in_its_header_is_invalid(leader, round_number):
-    reply = await leader.send_upload("client", round_number, leader.create_payload(round_number, 0, round=0))
     assert (reply.status, reply.reason) == ("invalid", "base")
 
 
@@ -260,7 +238,7 @@ async def test_stalled_body_is_disconnected_and_can_be_resumed(leader, monkeypat
 
 
 async def test_full_spool_sheds_load_and_reclaims_an_interrupted_upload(tmp_path):
-    async with run_aggregators(tmp_path, spool_limit_bytes=80_000) as leader:
+    async with run_aggregators(tmp_path, spool_limit_bytes=compute_update_size() * 9 // 4) as leader:
         await leader.start_job()
         payloads = [leader.create_payload(1, seed) for seed in range(3)]
         await leader.send_upload("complete", 1, payloads[0])

@@ -40,15 +40,16 @@ from tests.support.trainer import submit_tiny_job
 
 JOB_ID = "job"
 LOCAL_STEPS = 10
+SPOOL_LIMIT_BYTES = 12_624
+"""Room for one update with upload_bits = 8."""
 _PROGRAMS = {"coordinator": run_coordinator, "key-holder": run_key_holder, "aggregator": run_aggregator}
 
 
 @dataclass(frozen=True)
 class Settings:
-    is_masked: bool = False
     upload_bits: int | str = "auto"
-    """With 8, a masked job trains only some of the stripes."""
-    policy: PrivacyPolicy = PrivacyPolicy(min_sum_size=2, max_epsilon="inf", allow_plain_updates=True)  # noqa: RUF009
+    """With 8, the job trains only some of the stripes."""
+    policy: PrivacyPolicy = PrivacyPolicy(min_sum_size=2, max_epsilon="inf")  # noqa: RUF009
     median_example_count: float = math.inf
     """Examples per client are log-normal with sigma 1."""
     rounds: int = 8
@@ -60,6 +61,7 @@ class Settings:
     aggregator_count: int = 3
     parameter_count: int = 8192
     coordinator_count: int = 3
+    key_holder_count: int = 1
     site_round_trip_seconds: float = 0.0
     other_jobs: tuple[dict, ...] = ()
     """The JobSpec fields of the jobs "other-0", "other-1", ..., which run beside JOB_ID."""
@@ -67,7 +69,11 @@ class Settings:
 
 DEFAULT_SETTINGS = Settings()
 PRODUCTION_SETTINGS = Settings(
-    is_masked=True, policy=PrivacyPolicy(), client_count=130, clients_per_round=100, median_example_count=7
+    key_holder_count=3,
+    policy=PrivacyPolicy(),
+    client_count=130,
+    clients_per_round=100,
+    median_example_count=7,
 )
 """The default policy: sums of at least 100, and noise. Most clients have fewer examples than steps."""
 
@@ -110,8 +116,8 @@ class Cluster:
         counts = {
             "coordinator": self.settings.coordinator_count,
             "aggregator": self.settings.aggregator_count,
+            "key-holder": self.settings.key_holder_count,
         }
-        counts["key-holder"] = 3 if self.settings.is_masked else 1
         peers = {
             role: [
                 PeerConfig(
@@ -142,9 +148,8 @@ class Cluster:
             clients_per_round=settings.clients_per_round,
             local_steps=LOCAL_STEPS,
             upload_bits=settings.upload_bits,
-            secure_aggregation=settings.is_masked,
             max_update_rms=4 * UPDATE_RMS,
-            update_rms=UPDATE_RMS if settings.is_masked else None,
+            update_rms=UPDATE_RMS,
         )
         directory = self.directory / "model"
         self.job_ids.append(job_id)

@@ -227,7 +227,7 @@ class FaultInjector:
         self._cluster = cluster
         self._random = cluster.random
         self._faults = self._random.sample(FAULTS, self._random.choice([2, 4, len(FAULTS)]))
-        self._steps = STEPS + 2 * MASKED_STEPS * cluster.settings.is_masked
+        self._steps = STEPS + 2 * MASKED_STEPS
         self._affected_hosts = set()
 
     async def inject_faults(self, duration_seconds):
@@ -246,8 +246,7 @@ class FaultInjector:
                 await asyncio.sleep(0)
 
     def _list_replicas(self):
-        key_holders = self._cluster.list_hosts("key-holder") if self._cluster.settings.is_masked else []
-        return self._cluster.list_hosts("coordinator") + key_holders
+        return self._cluster.list_hosts("coordinator") + self._cluster.list_hosts("key-holder")
 
     async def _choose_target(self, period_seconds):
         """Half of the faults hit while a host stands at a named step: that host, or another."""
@@ -259,10 +258,7 @@ class FaultInjector:
                     host, resumed = await cluster.wait_for_step(generator.choice(self._steps))
         else:
             await asyncio.sleep(generator.expovariate(3 / period_seconds))
-        leaders = [
-            cluster.find_leader(),
-            cluster.find_leader("key-holder") if cluster.settings.is_masked else None,
-        ]
+        leaders = [cluster.find_leader(), cluster.find_leader("key-holder")]
         groups = [
             [host],
             [host],

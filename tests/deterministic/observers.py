@@ -23,8 +23,7 @@ INTERVAL_SECONDS = 1.5
 def start_observers(cluster):
     for url in cluster.operator_profile.coordinator_urls:
         cluster.run_as_operator(read_status_continuously(cluster, url))
-    if cluster.settings.is_masked:
-        cluster.run_as_operator(request_other_releases(cluster))
+    cluster.run_as_operator(request_other_releases(cluster))
 
 
 async def read_status_continuously(cluster, url):

@@ -31,9 +31,9 @@ async def run_random_faults(cluster):
 
 
 def run_seed(seed, mutation_name=None, is_production=False, has_other_jobs=False):
-    """Return the finished Cluster. Odd seeds are masked, half of them on a part of each block."""
+    """Return the finished Cluster. Every fourth seed trains a part of each block."""
     with apply_mutation(MUTATIONS[mutation_name]) if mutation_name else nullcontext():
-        settings = Settings(is_masked=seed % 2 == 1, rounds=FAULT_ROUNDS + 1)
+        settings = Settings(key_holder_count=3, rounds=FAULT_ROUNDS + 1)
         if seed % 4 == 3:
             settings = replace(settings, upload_bits=8, client_count=5, clients_per_round=6)
         if is_production:

@@ -138,7 +138,7 @@ def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults):
         await cluster.wait_for_version(3, 90, OTHER_ID)
 
     client_faults |= {(0, JOB_ID): cause, (1, JOB_ID): cause}
-    run_checked_simulation(run_schedule, is_masked=True)
+    run_checked_simulation(run_schedule, key_holder_count=3)
 
 
 def test_a_job_whose_range_checks_are_refused_gives_up_its_clients(monkeypatch):
@@ -156,7 +156,7 @@ def test_a_job_whose_range_checks_are_refused_gives_up_its_clients(monkeypatch):
         await cluster.wait_for_version(3, 120, OTHER_ID)
 
     refusals = []
-    run_checked_simulation(run_schedule, is_masked=True)
+    run_checked_simulation(run_schedule, key_holder_count=3)
     assert refusals
 
 
@@ -177,7 +177,7 @@ def test_a_blocked_job_takes_its_clients_back_after_the_outage():
             host.start_process()
         await cluster.wait_for_version(cluster.checker.get_announced_version() + 3, 90)
 
-    run_checked_simulation(run_schedule, is_masked=True)
+    run_checked_simulation(run_schedule, key_holder_count=3)
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -471,7 +471,7 @@ def test_a_resumed_evaluation_withholds_no_delivered_client_from_an_urgent_job(c
         await cluster.wait_for_version(1, 90, "urgent")
 
     client_faults[0, OTHER_ID] = "hung_round"
-    run_checked_simulation(run_schedule, is_masked=True)
+    run_checked_simulation(run_schedule, key_holder_count=3)
 
 
 def test_a_private_evaluation_with_a_silent_client_regains_an_aggregator_s_lost_updates(client_faults):
@@ -485,4 +485,4 @@ def test_a_private_evaluation_with_a_silent_client_regains_an_aggregator_s_lost_
         assert "3 of 4 updates" in (await cluster.get_status(OTHER_ID)).reason
 
     client_faults[0, OTHER_ID] = "hung_round"
-    run_checked_simulation(run_schedule, is_masked=True)
+    run_checked_simulation(run_schedule, key_holder_count=3)

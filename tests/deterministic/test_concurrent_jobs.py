@@ -24,7 +24,9 @@ from tests.deterministic.run import run_seed
 from tests.replication.simulation.mutations import apply_mutation
 
 OTHER_ID = "other-0"
-TWO_JOBS = Settings(is_masked=True, client_count=4, clients_per_round=2, aggregator_count=2, other_jobs=({},))
+TWO_JOBS = Settings(
+    key_holder_count=3, client_count=4, clients_per_round=2, aggregator_count=2, other_jobs=({},)
+)
 
 
 def list_commit_times(cluster, job_id=JOB_ID):
@@ -274,5 +276,5 @@ def test_aggregator_with_a_hung_disk_gets_no_new_uploads(monkeypatch):
     probe_disk = DiskProbe._probe_disk
     monkeypatch.setattr(DiskProbe, "_probe_disk", hang_or_write)
     run_simulation(
-        run_schedule, 0, Settings(is_masked=True, client_count=8, clients_per_round=8, aggregator_count=2)
+        run_schedule, 0, Settings(key_holder_count=3, client_count=8, clients_per_round=8, aggregator_count=2)
     )

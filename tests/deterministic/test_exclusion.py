@@ -65,7 +65,9 @@ async def restart_survivors(cluster):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_job_finishes_although_the_survivors_of_both_roles_restart(seed):
-    assert not run_simulation(restart_survivors, seed, Settings(is_masked=True, rounds=7)).checker.violations
+    assert not run_simulation(
+        restart_survivors, seed, Settings(key_holder_count=3, rounds=7)
+    ).checker.violations
 
 
 def test_status_shows_when_a_restart_is_safe_and_the_remedy_if_a_member_dies():

@@ -18,7 +18,9 @@ from tests.deterministic import faults
 from tests.deterministic.clients import ClientProgram, CodeTrainer, VirtualTimeLearner
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 
-SETTINGS = Settings(is_masked=True, rounds=1000, clients_per_round=2, aggregator_count=2, train_seconds=4.0)
+SETTINGS = Settings(
+    key_holder_count=3, rounds=1000, clients_per_round=2, aggregator_count=2, train_seconds=4.0
+)
 
 
 class TrainerCrashError(Exception):

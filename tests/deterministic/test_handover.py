@@ -7,7 +7,7 @@ import pytest
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings
 from tests.deterministic.hosts import Link
-from tests.deterministic.test_slowness import MASKED_ROUNDS, check_schedule, count_log_lines
+from tests.deterministic.test_slowness import SHORT_ROUNDS, check_schedule, count_log_lines
 
 
 class LeaderOnlyLink(Link):
@@ -54,7 +54,7 @@ def test_handovers_back_off_if_leading_slows_the_links_to_a_majority_of_key_hold
         await asyncio.sleep(120.0)
         assert 0 < count_log_lines(cluster, "no majority of the key holders") < 25
 
-    check_schedule(run_schedule, MASKED_ROUNDS)
+    check_schedule(run_schedule, SHORT_ROUNDS)
 
 
 def test_new_leader_awaits_a_busy_aggregator_although_resends_would_not_fit():
@@ -73,5 +73,5 @@ def test_new_leader_awaits_a_busy_aggregator_although_resends_would_not_fit():
         await cluster.wait_for_version(3)
         assert len(cluster.checker.get_contributors(3)["contributions"]) == settings.client_count
 
-    settings = Settings(is_masked=True, client_count=12, clients_per_round=12, train_seconds=12.0)
+    settings = Settings(key_holder_count=3, client_count=12, clients_per_round=12, train_seconds=12.0)
     check_schedule(run_schedule, settings)

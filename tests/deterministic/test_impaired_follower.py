@@ -55,7 +55,9 @@ def run_restart(
                 await asyncio.sleep(1.5 * PERIOD_SECONDS)
             await wait_for_versions(cluster, 2)
 
-    settings = Settings(is_masked=role == "key-holder", rounds=100, train_seconds=PERIOD_SECONDS)
+    settings = Settings(
+        key_holder_count=3 if role == "key-holder" else 1, rounds=100, train_seconds=PERIOD_SECONDS
+    )
     return run_simulation(run_schedule, 0, settings).checker.violations
 
 

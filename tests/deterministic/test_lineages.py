@@ -64,7 +64,7 @@ async def return_absent_volumes(cluster, role="coordinator"):
 
 @pytest.mark.parametrize("role", ["coordinator", "key-holder"])
 def test_job_finishes_after_a_start_without_the_volumes_and_their_rolling_return(role):
-    settings = Settings(rounds=6, is_masked=True)
+    settings = Settings(rounds=6, key_holder_count=3)
     cluster = run_simulation(lambda cluster: return_absent_volumes(cluster, role), 0, settings)
     assert not cluster.checker.violations
 
@@ -146,7 +146,7 @@ def test_job_pauses_while_most_key_holders_have_lost_their_records():
         await cluster.run_as_operator(cluster.operator.control_job(JOB_ID, "resume"))
         await cluster.finish_job()
 
-    assert not run_simulation(run_schedule, 0, Settings(rounds=4, is_masked=True)).checker.violations
+    assert not run_simulation(run_schedule, 0, Settings(rounds=4, key_holder_count=3)).checker.violations
 
 
 def test_restore_with_a_slow_clock_does_not_let_a_newer_disk_continue_its_job():

@@ -87,7 +87,7 @@ def test_leader_whose_link_carries_heartbeats_but_no_seal_is_replaced(fault):
     ids=lambda value: getattr(value, "__name__", ""),
 )
 def test_masked_job_continues_through_a_failed_or_slow_link(fault, find_target, problem_codes):
-    settings = Settings(is_masked=True, rounds=4, parameter_count=2**16)
+    settings = Settings(key_holder_count=3, rounds=4, parameter_count=2**16)
     assert not run_simulation(
         create_schedule(fault, find_target, problem_codes), 0, settings
     ).checker.violations
@@ -105,7 +105,7 @@ def test_an_outage_of_the_key_holders_is_named_and_changes_no_cohort():
         assert cluster.checker.announcements[JOB_ID, 1][1] < end_time + 2 * settings.train_seconds
         assert all(item.assigned_count <= 5 for item in (await cluster.get_status()).history)
 
-    settings = Settings(is_masked=True, rounds=3, train_seconds=2.0, client_count=12)
+    settings = Settings(key_holder_count=3, rounds=3, train_seconds=2.0, client_count=12)
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
@@ -123,7 +123,7 @@ def test_an_aggregator_that_pauses_during_the_reduce_costs_no_update(pause_secon
         await cluster.finish_job()
         assert len(cluster.checker.get_contributors(2)["contributions"]) >= offered_count
 
-    settings = Settings(is_masked=True, rounds=2, client_count=10, clients_per_round=10)
+    settings = Settings(key_holder_count=3, rounds=2, client_count=10, clients_per_round=10)
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
@@ -196,5 +196,5 @@ def test_masked_job_continues_while_a_node_reaches_only_a_minority_of_key_holder
         cluster.partition_hosts([*find_targets(cluster), minority], majority)
         await cluster.finish_job()
 
-    settings = Settings(is_masked=True, rounds=5, client_count=2, clients_per_round=2)
+    settings = Settings(key_holder_count=3, rounds=5, client_count=2, clients_per_round=2)
     assert not run_simulation(run_schedule, 0, settings).checker.violations

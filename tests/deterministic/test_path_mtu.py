@@ -12,7 +12,7 @@ from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
 from tests.deterministic.hosts import Link
 
-SETTINGS = Settings(is_masked=True, rounds=6, client_count=8, clients_per_round=8)
+SETTINGS = Settings(key_holder_count=3, rounds=6, client_count=8, clients_per_round=8)
 
 
 def get_epoch(cluster, role):

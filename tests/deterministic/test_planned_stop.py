@@ -62,8 +62,8 @@ async def stop_server(host, stop_requests):
     return asyncio.get_running_loop().time() - start_time
 
 
-@pytest.mark.parametrize(("is_masked", "aggregator_count"), [(True, 1), (True, 2), (False, 1)])
-def test_update_of_a_client_that_has_left_counts(stop_requests, is_masked, aggregator_count):
+@pytest.mark.parametrize("aggregator_count", [1, 2])
+def test_update_of_a_client_that_has_left_counts(stop_requests, aggregator_count):
     async def run_schedule(cluster):
         client, aggregator = await start_and_wait_for_update(cluster)
         await cluster.kill_host(client)
@@ -75,7 +75,7 @@ def test_update_of_a_client_that_has_left_counts(stop_requests, is_masked, aggre
             item["client_id"] for item in cluster.checker.get_contributors(3)["contributions"]
         ]
 
-    settings = Settings(is_masked=is_masked, rounds=6, client_count=4, aggregator_count=aggregator_count)
+    settings = Settings(key_holder_count=3, rounds=6, client_count=4, aggregator_count=aggregator_count)
     assert not run_simulation(run_schedule, settings=settings).checker.violations
 
 
@@ -105,7 +105,7 @@ def test_leader_finishes_a_due_commit_before_it_stops(stop_requests, can_commit)
         assert await stop_server(leader, stop_requests) < 15
         assert any("committed version 3" in line for line in cluster.log_lines) == can_commit
 
-    assert not run_simulation(run_schedule, settings=Settings(is_masked=True)).checker.violations
+    assert not run_simulation(run_schedule, settings=Settings(key_holder_count=3)).checker.violations
 
 
 @pytest.mark.parametrize("leads", [False, True], ids=["follower", "leader"])
@@ -140,4 +140,4 @@ def test_key_holder_stops_at_once_if_no_commit_is_due(stop_requests, is_leader_r
             await cluster.kill_host(host)
         assert await stop_server(cluster.list_hosts("key-holder")[0], stop_requests) < 1
 
-    assert not run_simulation(run_schedule, settings=Settings(is_masked=True)).checker.violations
+    assert not run_simulation(run_schedule, settings=Settings(key_holder_count=3)).checker.violations

@@ -14,10 +14,10 @@ from tests.deterministic.run import run_seed
 from tests.deterministic.test_partial_failures import create_schedule, find_leader
 from tests.replication.simulation.mutations import apply_mutation
 
-MASKED = Settings(is_masked=True, rounds=2)
-PARTIAL = Settings(is_masked=True, rounds=4, client_count=4)
+TWO_ROUNDS = Settings(key_holder_count=3, rounds=2)
+PARTIAL = Settings(key_holder_count=3, rounds=4, client_count=4)
 NOISY_PARTIAL = replace(PARTIAL, policy=PrivacyPolicy(min_sum_size=2))
-PLAIN = Settings(rounds=5)
+FIVE_ROUNDS = Settings(rounds=5)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -126,7 +126,7 @@ async def send_clients_to_a_deposed_leader(cluster):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_clients_ignore_the_job_of_a_deposed_leader_with_the_default_lease(seed):
-    checker = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker
+    checker = run_simulation(send_clients_to_a_deposed_leader, seed, FIVE_ROUNDS).checker
     assert not checker.violations and checker.get_announced_version("next") >= 2
 
 
@@ -140,11 +140,13 @@ def test_clients_ignore_the_job_of_a_deposed_leader_and_would_follow_it_without_
     keep_revocations_confirmed(monkeypatch)
     violations = []
     for seed in range(3):
-        checker = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker
+        checker = run_simulation(send_clients_to_a_deposed_leader, seed, FIVE_ROUNDS).checker
         assert not checker.violations and checker.get_announced_version("next") >= 2
         if not violations:
             with apply_mutation(MUTATIONS["client_ignores_the_order"]):
-                violations = run_simulation(send_clients_to_a_deposed_leader, seed, PLAIN).checker.violations
+                violations = run_simulation(
+                    send_clients_to_a_deposed_leader, seed, FIVE_ROUNDS
+                ).checker.violations
     assert violations and violations[0][0] == "P3", violations
 
 
@@ -181,27 +183,27 @@ def create_release_schedule(fault):
 
 @pytest.mark.parametrize("fault", [faults.pause, faults.empty_disk])
 def test_round_has_one_release_when_all_who_know_of_it_fail(fault):
-    assert not run_simulation(create_release_schedule(fault), 0, MASKED).checker.violations
+    assert not run_simulation(create_release_schedule(fault), 0, TWO_ROUNDS).checker.violations
 
 
 @pytest.mark.parametrize(
     ("name", "promise", "run_schedule", "settings"),
     [
-        ("commit_without_majority", "P1", run_without_faults, PLAIN),
-        ("sum_omits_a_contributor", "P2", run_without_faults, PLAIN),
-        ("client_skips_a_manifest", "P3", run_without_faults, PLAIN),
-        ("contributors_name_another_base", "P4", run_without_faults, PLAIN),
-        ("second_release", "P5", run_without_faults, MASKED),
-        ("release_below_the_minimum", "P5", run_without_faults, MASKED),
+        ("commit_without_majority", "P1", run_without_faults, FIVE_ROUNDS),
+        ("sum_omits_a_contributor", "P2", run_without_faults, FIVE_ROUNDS),
+        ("client_skips_a_manifest", "P3", run_without_faults, FIVE_ROUNDS),
+        ("contributors_name_another_base", "P4", run_without_faults, FIVE_ROUNDS),
+        ("second_release", "P5", run_without_faults, TWO_ROUNDS),
+        ("release_below_the_minimum", "P5", run_without_faults, TWO_ROUNDS),
         ("stripe_below_the_minimum", "P5", slow_all_clients_but_one, PARTIAL),
         ("stripe_below_the_minimum", "P5", slow_all_clients_but_one, NOISY_PARTIAL),
-        ("release_is_not_durable", "P5", create_release_schedule(faults.empty_disk), MASKED),
-        ("unconfirmed_reads", "current reads", read_from_a_deposed_leader, PLAIN),
+        ("release_is_not_durable", "P5", create_release_schedule(faults.empty_disk), TWO_ROUNDS),
+        ("unconfirmed_reads", "current reads", read_from_a_deposed_leader, FIVE_ROUNDS),
         (
             "leader_ignores_its_progress",
             "progress",
             create_schedule(faults.hang_fsync, find_leader, set()),
-            PLAIN,
+            FIVE_ROUNDS,
         ),
     ],
     ids=lambda value: value if isinstance(value, str) else "",

@@ -13,7 +13,9 @@ from fedlap.transport.http_client import HttpClient
 from tests.deterministic.cluster import JOB_ID, Settings, run_simulation
 from tests.deterministic.hosts import get_current_host
 
-SETTINGS = Settings(is_masked=True, rounds=1000, train_seconds=2.0, clients_per_round=6, aggregator_count=2)
+SETTINGS = Settings(
+    key_holder_count=3, rounds=1000, train_seconds=2.0, clients_per_round=6, aggregator_count=2
+)
 
 
 class FaultyNetwork:

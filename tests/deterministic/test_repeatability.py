@@ -9,7 +9,7 @@ import pytest
 from tests.deterministic.run import run_seed
 
 
-@pytest.mark.parametrize("seed", [4, 5], ids=["plain", "masked"])
+@pytest.mark.parametrize("seed", [4, 5])
 def test_one_seed_gives_one_trace_in_any_process(seed, pytestconfig):
     output = subprocess.check_output(
         [sys.executable, "-m", "tests.deterministic.run", f"--first-seed={seed}", "--seeds=1", "--verbose"],

@@ -123,7 +123,7 @@ def test_key_holder_with_a_former_policy_enforces_the_current_one(former, curren
         await deploy_settings(cluster, [outdated], key_holder_policy=current)
         assert not await list_notices(cluster)
 
-    check_schedule(run_schedule, is_masked=True, policy=former)
+    check_schedule(run_schedule, key_holder_count=3, policy=former)
 
 
 @pytest.mark.parametrize("step", [1, -1], ids=["leader_first", "leader_last"])
@@ -144,7 +144,7 @@ def test_rolling_deployments_of_policies_pause_only_a_forbidden_job(step):
 
     check_schedule(
         run_schedule,
-        is_masked=True,
+        key_holder_count=3,
         policy=STRICT_POLICY,
         rounds=200,
         aggregator_count=1,
@@ -293,7 +293,7 @@ def test_distant_key_holders_that_restart_together_never_serve_their_former_poli
         assert policy == STRICT_POLICY
 
     # A simulated connection needs three round trips, and a real one four of up to 0.5 s.
-    check_schedule(run_schedule, is_masked=True, policy=WEAK_POLICY, site_round_trip_seconds=0.7)
+    check_schedule(run_schedule, key_holder_count=3, policy=WEAK_POLICY, site_round_trip_seconds=0.7)
 
 
 async def roll_back_distrust(cluster, node_id):

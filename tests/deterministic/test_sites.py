@@ -20,7 +20,7 @@ from tests.deterministic.cluster import Settings, run_simulation
 from tests.deterministic.hosts import get_current_host
 
 SETTINGS = Settings(
-    is_masked=True,
+    key_holder_count=3,
     rounds=6,
     train_seconds=16.0,
     client_count=12,
@@ -72,8 +72,7 @@ def test_clients_stay_at_their_site_and_each_sum_and_patch_crosses_once(requests
     assert run_simulation(run_schedule, settings=SETTINGS).checker.violations == []
 
 
-@pytest.mark.parametrize("is_masked", [True, False])
-def test_distance_alone_evicts_no_aggregator_and_ends_no_term(is_masked):
+def test_distance_alone_evicts_no_aggregator_and_ends_no_term():
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(1)
@@ -83,7 +82,7 @@ def test_distance_alone_evicts_no_aggregator_and_ends_no_term(is_masked):
         assert [line for line in cluster.log_lines if any(word in line for word in words)] == []
 
     changes = {"train_seconds": 3.0, "parameter_count": 100_000, "site_round_trip_seconds": 0.3}
-    settings = dataclasses.replace(SETTINGS, is_masked=is_masked, **changes)
+    settings = dataclasses.replace(SETTINGS, **changes)
     assert run_simulation(run_schedule, settings=settings).checker.violations == []
 
 

@@ -1,12 +1,10 @@
 """Slow disks and links cost time, and nothing else. Leaders hand over to the replica with better links."""
 
 import asyncio
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from fedlap.coordinator.commit import attempt
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.key_holder.rounds import RoundCache
 from fedlap.operations.cluster.provisioning import get_node_directory
@@ -19,7 +17,7 @@ from tests.deterministic.cluster import Settings, run_simulation
 from tests.deterministic.hosts import Link
 
 SHORT_ROUNDS = Settings(rounds=6, train_seconds=2.0)
-MASKED_ROUNDS = Settings(is_masked=True, rounds=40, train_seconds=2.0, aggregator_count=1)
+SHORT_ROUNDS = Settings(key_holder_count=3, rounds=40, train_seconds=2.0, aggregator_count=1)
 
 
 def check_schedule(run_schedule, settings, seed=0):
@@ -46,7 +44,7 @@ def test_equally_slow_disks_depose_no_leader(role, fsync_seconds):
         await wait_for_more_versions(cluster, 3, 150 * fsync_seconds)
         assert not count_log_lines(cluster, "resigned")
 
-    check_schedule(run_schedule, MASKED_ROUNDS)
+    check_schedule(run_schedule, SHORT_ROUNDS)
 
 
 @pytest.mark.parametrize("fsync_seconds", [2.5, 10.0])
@@ -59,7 +57,7 @@ def test_submission_outlasts_slow_disks_of_the_key_holders(fsync_seconds):
         await cluster.start_job()
         assert (await cluster.get_status()).latest_version == 0
 
-    check_schedule(run_schedule, MASKED_ROUNDS)
+    check_schedule(run_schedule, SHORT_ROUNDS)
 
 
 def test_submission_fails_if_the_disks_of_the_key_holders_hang():
@@ -71,7 +69,7 @@ def test_submission_fails_if_the_disks_of_the_key_holders_hang():
         with pytest.raises(UnavailableError, match="no key holder answered"):
             await asyncio.wait_for(cluster.start_job(), 180.0)
 
-    check_schedule(run_schedule, MASKED_ROUNDS)
+    check_schedule(run_schedule, SHORT_ROUNDS)
 
 
 def test_outage_during_the_first_commit_counts_once_in_the_plan(monkeypatch):
@@ -169,7 +167,7 @@ def test_leader_and_aggregators_stay_once_congested_links_have_replaced_a_few_le
         assert not count_log_lines(cluster, "leading epoch") and not count_log_lines(cluster, "is lost")
         assert count_log_lines(cluster, "committed version") >= 2
 
-    check_schedule(run_schedule, Settings(is_masked=True, rounds=40, train_seconds=2.0))
+    check_schedule(run_schedule, Settings(key_holder_count=3, rounds=40, train_seconds=2.0))
 
 
 def test_leader_resigns_if_its_link_turns_slow_during_a_commit():
@@ -206,11 +204,8 @@ def limit_rate(cluster, sender_role, receiver_role, bytes_per_second):
             link.set_rate(bytes_per_second)
 
 
-@pytest.mark.parametrize(("is_masked", "aggregator_count"), [(False, 1), (True, 1), (False, 2)])
-def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count, monkeypatch):
-    # Clients that choose different aggregators cause pads, with which three sums alone need 315 s.
-    monkeypatch.setattr("fedlap.aggregator.seal.service.MIN_UNPADDED_UPDATES", 0)
-
+@pytest.mark.parametrize("aggregator_count", [1, 2])
+def test_seal_that_needs_many_stall_timeouts_ends(aggregator_count):
     async def run_schedule(cluster):
         await cluster.start()
         await cluster.wait_for_version(2)
@@ -218,31 +213,11 @@ def test_seal_that_needs_many_stall_timeouts_ends(is_masked, aggregator_count, m
         await wait_for_more_versions(cluster, 3, 400.0)
 
     settings = Settings(
-        is_masked=is_masked,
+        key_holder_count=3,
         rounds=9,
         train_seconds=2.0,
         aggregator_count=aggregator_count,
         parameter_count=2**16,
-    )
-    check_schedule(run_schedule, settings)
-
-
-def test_padded_seal_that_needs_many_stall_timeouts_ends(monkeypatch):
-    """A padded sum has 525 kB, so the three of them need 315 s on this link."""
-    pad_spy = Mock(wraps=attempt.generate_pad)
-    monkeypatch.setattr(attempt, "generate_pad", pad_spy)
-
-    async def run_schedule(cluster):
-        await cluster.start()
-        await cluster.wait_for_version(2)
-        limit_rate(cluster, "aggregator", "coordinator", 5000)
-        pad_spy.reset_mock()
-        await wait_for_more_versions(cluster, 3, 3 * 315.0)
-        assert pad_spy.call_count >= 3
-
-    # All clients but client-5 prefer one aggregator, so only a cohort with that client has two sums to pad.
-    settings = Settings(
-        rounds=9, train_seconds=2.0, clients_per_round=6, aggregator_count=2, parameter_count=2**16
     )
     check_schedule(run_schedule, settings)
 
@@ -254,7 +229,7 @@ def test_sum_of_masks_that_needs_many_stall_timeouts_arrives():
         limit_rate(cluster, "key-holder", "coordinator", 5000)
         await wait_for_more_versions(cluster, 2, 400.0)
 
-    check_schedule(run_schedule, Settings(is_masked=True, train_seconds=2.0, parameter_count=2**16))
+    check_schedule(run_schedule, Settings(key_holder_count=3, train_seconds=2.0, parameter_count=2**16))
 
 
 def test_only_aggregator_stays_although_an_exchange_needs_several_timeouts():
@@ -291,7 +266,7 @@ def test_key_holder_hands_over_although_one_follower_cannot_reach_it(follower_in
         ):
             await wait_for_more_versions(cluster, 4, 40.0)
 
-    check_schedule(run_schedule, MASKED_ROUNDS)
+    check_schedule(run_schedule, SHORT_ROUNDS)
 
 
 def test_only_reachable_key_holder_takes_over_although_it_has_resigned_recently():
@@ -304,7 +279,7 @@ def test_only_reachable_key_holder_takes_over_although_it_has_resigned_recently(
                 await wait_for_more_versions(cluster, 4, 40.0)
             assert cluster.find_leader("key-holder") not in unreachable
 
-    check_schedule(run_schedule, MASKED_ROUNDS)
+    check_schedule(run_schedule, SHORT_ROUNDS)
 
 
 @pytest.mark.parametrize("aggregator_count", [1, 3])
@@ -343,7 +318,7 @@ def test_key_holder_that_unmasks_slowly_gives_up_its_role(monkeypatch):
         await wait_for_more_versions(cluster, 20, 300.0)
         results.append(cluster.find_leader("key-holder") not in (None, leader))
 
-    run_simulation(run_schedule, 0, MASKED_ROUNDS)
+    run_simulation(run_schedule, 0, SHORT_ROUNDS)
     assert len(caches) >= 20
     assert results == [True]
 
@@ -363,7 +338,7 @@ def test_equally_slow_key_holders_hand_over_once_each_and_appear_in_the_status(m
         await wait_for_more_versions(cluster, 25, 300.0)
         results.extend((await cluster.diagnose()).problems)
 
-    run_simulation(run_schedule, 0, MASKED_ROUNDS)
+    run_simulation(run_schedule, 0, SHORT_ROUNDS)
     assert 2 <= len(caches) <= 4
     assert {problem.code for problem in results} == {"processor_starved"}
     assert sum("slows the rounds" in problem.message for problem in results) == 1

@@ -25,12 +25,12 @@ from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
 from tests.deterministic.hosts import get_current_process
 
-PLAIN = Settings(rounds=20, train_seconds=2.0)
-MASKED = Settings(is_masked=True, rounds=20, train_seconds=2.0)
+ONE_KEY_HOLDER = Settings(rounds=20, train_seconds=2.0)
+THREE_KEY_HOLDERS = Settings(key_holder_count=3, rounds=20, train_seconds=2.0)
 DAY_SECONDS = 86_400
 
 
-def check_schedule(run_schedule, settings=PLAIN):
+def check_schedule(run_schedule, settings=ONE_KEY_HOLDER):
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
@@ -80,7 +80,7 @@ def test_follower_whose_writes_fail_is_named_until_it_stores_again(role):
         await wait_for_commits(cluster)
         assert await list_problems(cluster) == []
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 def test_idle_replicas_without_free_space_are_named():
@@ -228,7 +228,7 @@ def test_key_holder_that_refuses_the_grant_halts_no_job():
             await wait_for_commits(cluster)
             assert await list_problems(cluster) == [("token_refused", "key-holder-1")]
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 @pytest.mark.parametrize("role", ["coordinator", "key-holder"])
@@ -244,7 +244,7 @@ def test_leader_whose_clock_is_far_from_the_majority_hands_over(role):
             assert cluster.find_leader(role) not in (None, leader)
             assert await list_problems(cluster) == [("clock_skewed", leader.name)]
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 @pytest.mark.parametrize("offset_seconds", [-3600, 240, 2 * DAY_SECONDS])
@@ -276,7 +276,7 @@ def test_key_holder_with_a_fast_clock_refuses_no_credential():
             await wait_for_commits(cluster)
         assert not any("invalid (envelope)" in line for line in cluster.log_lines)
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 def test_invalid_envelope_stalls_no_round_while_the_key_holders_clocks_disagree():
@@ -297,7 +297,7 @@ def test_invalid_envelope_stalls_no_round_while_the_key_holders_clocks_disagree(
                     await wait_for_commits(cluster)
         assert any("invalid (envelope)" in line for line in cluster.log_lines)
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 def test_aggregator_that_reaches_no_coordinator_is_named():
@@ -357,7 +357,7 @@ def test_leader_whose_grant_is_refused_hands_over_and_is_named():
         await restart_host(cluster, host)
         assert await list_problems(cluster) == []
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 @pytest.mark.parametrize("expected_code", ["grant_refused", "aggregator_cut_off"])
@@ -380,7 +380,7 @@ def test_aggregator_with_an_outdated_grant_is_named_without_a_job(expected_code)
         await restart_host(cluster, host)
         assert await list_problems(cluster) == []
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 @pytest.mark.parametrize("outage_seconds", [9.5, 20.0])
@@ -396,7 +396,7 @@ def test_no_aggregator_is_named_when_the_key_holders_return(outage_seconds):
             await asyncio.sleep(0.5)
             assert "aggregator_cut_off" not in dict(await list_problems(cluster))
 
-    check_schedule(run_schedule, MASKED)
+    check_schedule(run_schedule, THREE_KEY_HOLDERS)
 
 
 async def start_drain(cluster, hold_seconds=0):
@@ -455,7 +455,8 @@ def test_cut_towards_a_draining_aggregator_blocks_no_round():
         await drain.command
 
     check_schedule(
-        run_schedule, dataclasses.replace(MASKED, aggregator_count=2, client_count=10, clients_per_round=10)
+        run_schedule,
+        dataclasses.replace(THREE_KEY_HOLDERS, aggregator_count=2, client_count=10, clients_per_round=10),
     )
 
 
@@ -475,4 +476,4 @@ def test_aggregator_that_damages_every_spool_file_is_named():
             await asyncio.sleep(3)
             assert await list_problems(cluster) == []
 
-    check_schedule(run_schedule, dataclasses.replace(PLAIN, client_count=24, clients_per_round=20))
+    check_schedule(run_schedule, dataclasses.replace(ONE_KEY_HOLDER, client_count=24, clients_per_round=20))

@@ -9,23 +9,24 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import numpy as np
 from aiohttp import web
 
-from fedlap.aggregation import create_scheme
-from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, generate_pad
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.partial_sums import add_encoded_sums
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregation.sizing.job_plan import plan_job
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.aggregator.server import run_aggregator
 from fedlap.codec.floats import convert_to_float32, round_to_bits
-from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.patch import encode_patch
 from fedlap.codec.stripes import get_block_values
-from fedlap.codec.update import UpdateHeader, encode_update, parse_header
 from fedlap.coordinator.key_registration import register_job
+from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol import seal_messages as seals
@@ -54,16 +55,33 @@ from fedlap.security.files import load_node_credentials
 from fedlap.security.tokens import bind_token
 from fedlap.transport.http_client import HttpClient, create_client_context
 from fedlap.transport.server import create_response, read_message
-from tests.support.cluster import create_http_client, provision_cluster, wait_until
+from tests.coordinator.fleet import run_tasks
+from tests.support.cluster import TEST_POLICY, create_http_client, provision_cluster, wait_until
 
 DTYPE = "bfloat16"
+PARAMETER_COUNT = 70_001
+UPDATE_RMS = 1e-3
+
+
+def create_job(job_id: str, parameter_count: int, assets: tuple[Asset, ...] = (), **settings: object):
+    """Return the descriptor before its planning. An update has about half a byte per parameter."""
+    blocks = tuple(BlockLayout(f"block-{index}", parameter_count, ()) for index in range(2))
+    layout = ModelLayout(source="synthetic", dtype=DTYPE, weight_rms=0.02, blocks=blocks, assets=assets)
+    defaults = {"rounds": 400, "clients_per_round": 4, "upload_bits": 4, "update_rms": UPDATE_RMS}
+    return create_descriptor(job_id, JobSpec(**defaults | settings), layout)
+
+
+def compute_update_size(parameter_count: int = PARAMETER_COUNT, **settings: object) -> int:
+    """Return the size of a payload after `start_job(parameter_count, **settings)`."""
+    job = add_masking(create_job("job", parameter_count, **settings), TEST_POLICY, BLANK_KEY)
+    scheme = MaskedScheme(job, "0" * 64)
+    return scheme.compute_update_size(parameter_count, scheme.widths[0])
 
 
 class Seal(msgspec.Struct):
     label: seals.SealLabel
     holders: dict[str, list]
     """Selected contributions by aggregator URL."""
-    pad_seeds: list[bytes] = msgspec.field(default_factory=list)
 
     @property
     def contributions(self) -> list:
@@ -128,33 +146,24 @@ class ScriptedLeader:
         return digest
 
     async def start_job(
-        self, parameter_count: int = 70_001, job_id: str = "job-1", asset: bytes = b"{}", **settings: object
+        self,
+        parameter_count: int = PARAMETER_COUNT,
+        job_id: str = "job-1",
+        asset: bytes = b"{}",
+        **settings: object,
     ) -> None:
         generator = np.random.default_rng(1)
         self.blocks = [
             round_to_bits(generator.standard_normal(parameter_count, np.float32) * np.float32(0.02), DTYPE)
             for _ in range(2)
         ]
-        layout = ModelLayout(
-            source="synthetic",
-            dtype=DTYPE,
-            weight_rms=0.02,
-            blocks=tuple(BlockLayout(f"block-{index}", parameter_count, ()) for index in range(2)),
-            assets=(Asset("asset.bin", self.add_blob(asset), len(asset)),),
+        job = create_job(
+            job_id, parameter_count, (Asset("asset.bin", self.add_blob(asset), len(asset)),), **settings
         )
-        self.job = create_descriptor(
-            job_id,
-            JobSpec(**{"rounds": 400, "clients_per_round": 4, "secure_aggregation": False} | settings),
-            layout,
-        )
-        if self.job.spec.secure_aggregation:
-            self.job = plan_job(self.job, await self.node.key_holders.get_policy())
-            self.job = await register_job(self.job, self.node.key_holders)
-        else:
-            # Below what a spec permits, so that a test can read back one update.
-            self.job = msgspec.structs.replace(self.job, min_updates=self.job.spec.min_updates or 1)
+        job = plan_job(job, await self.node.key_holders.get_policy())
+        self.job, self._payloads = await register_job(job, self.node.key_holders), {}
         self.chain = ManifestChain(self.blobs[self.add_blob(encode_message(self.job))])
-        self.scheme = create_scheme(self.job, self.chain.descriptor_digest)
+        self.scheme = MaskedScheme(self.job, self.chain.descriptor_digest)
         for block in self.blocks:
             self.add_blob(block.tobytes())
         self._append_manifest(None)
@@ -221,10 +230,7 @@ class ScriptedLeader:
         for url, contributions in seal.holders.items():
             client_ids = tuple(each.client_id for each in contributions)
             request = seals.SelectRequest(seal.label, client_ids, source_urls, len(seal.contributions), 120)
-            if pad_seed := (
-                await self.post_message(url, seals.SELECT_PATH, request, seals.SelectReply)
-            ).pad_seed:
-                seal.pad_seeds.append(pad_seed)
+            await self.post_message(url, seals.SELECT_PATH, request)
 
     async def reduce_sums(self, seal: Seal, range_size: int = 2**20) -> np.ndarray:
         sums = np.zeros(self.scheme.count_sums(len(self.blocks[0])), self.scheme.sum_dtype)
@@ -236,22 +242,16 @@ class ScriptedLeader:
                 request = encode_message(seals.RangeRequest(seal.label, start, start + part.size))
                 async with self.node.http.request("POST", url + seals.REDUCE_PATH, data=request) as response:
                     add_encoded_sums(part, await response.read())
-                for seed in seal.pad_seeds:
-                    part -= generate_pad(seed, start, part)
 
         await asyncio.gather(*map(reduce_ranges, [url for url in self.urls if seal.holders[url]] * 3))
         return sums
 
-    async def reduce_mean(self, seal: Seal, range_size: int = 2**20) -> np.ndarray:
-        sums = await self.reduce_sums(seal, range_size)
-        return self.scheme.finalise_mean(
-            sums[: len(self.blocks[0])], sum(item.weight for item in seal.contributions)
-        )
-
-    async def commit_version(self, seal: Seal, mean: np.ndarray, urls: Sequence[str] | None = None) -> None:
+    async def commit_version(self, seal: Seal, urls: Sequence[str] | None = None) -> None:
         block = self.job.get_block(seal.label.round)
         old_bits = self.blocks[block]
-        self.blocks[block] = round_to_bits(convert_to_float32(old_bits, DTYPE) + mean, DTYPE)
+        self.blocks[block] = round_to_bits(
+            convert_to_float32(old_bits, DTYPE) + self._create_delta(seal.label.round), DTYPE
+        )
         patch = bytes(encode_patch(old_bits, self.blocks[block], DTYPE))
         contributors = ContributorList(
             job_id=self.job.job_id,
@@ -273,44 +273,35 @@ class ScriptedLeader:
     async def seal_round(self, round_number: int) -> tuple[Seal, np.ndarray]:
         seal = await self.freeze_round(round_number)
         await self.select_updates(seal)
-        mean = await self.reduce_mean(seal)
-        await self.commit_version(seal, mean)
-        return seal, mean
+        sums = await self.reduce_sums(seal)
+        await self.commit_version(seal)
+        return seal, sums
 
     def get_base_digest(self, round_number: int) -> str:
         return self.chain.digests[self.job.get_base_version(round_number)]
 
-    def create_payload(self, round_number: int, seed: int, *, delta=None, **fields: object) -> bytes:
-        parameter_count = len(self.blocks[0])
-        if delta is None:
-            delta = np.random.default_rng(seed).standard_normal(parameter_count, np.float32) * np.float32(
-                2.7e-4
+    def create_payload(self, round_number: int, seed: int) -> bytes:
+        """Return the same bytes for the same arguments. Each seed has its own credential."""
+        if (round_number, seed) not in self._payloads:
+            self._payloads[round_number, seed] = self.encode_update(
+                f"seed-{seed}", round_number, self._create_delta(seed)
             )
-        defaults = {"bits": 4, "base_digest": self.get_base_digest(round_number), "weight": 1 + seed % 20}
-        header = UpdateHeader(
-            parameter_count=parameter_count, step_count=1, **defaults | {"round": round_number} | fields
-        )
-        return bytes(encode_update(delta, header, seed))
+        return self._payloads[round_number, seed]
 
-    def create_masked_payload(self, client_id: str, round_number: int, delta, **fields: object) -> bytes:
-        self.cohort_ids += [client_id] * (client_id not in self.cohort_ids)
-        terms = UpdateTerms(
-            round=round_number,
-            base_digest=self.get_base_digest(round_number),
-        )
+    def encode_update(self, client_id: str, round_number: int, delta, **fields: object) -> bytes:
         defaults = {
+            "terms": UpdateTerms(round=round_number, base_digest=self.get_base_digest(round_number)),
             "width": self.scheme.widths[0],
             "credential": create_access_profile(self.directory, "device", client_id).privacy.credential,
         }
-        metadata = UpdateMetadata(terms=terms, step_count=1, weight=1, **defaults | fields)
+        metadata = UpdateMetadata(step_count=1, weight=1, **defaults | fields)
         values = get_block_values(self.job, self.job.get_block(round_number)).gather(delta)
         return bytes(self.scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(values))
 
-    def compute_expected_mean(self, payloads: Sequence[bytes]) -> np.ndarray:
-        sums = np.zeros(len(self.blocks[0]), np.int64)
-        fold_updates(sums, 0, payloads, get_fraction_bits(self.job))
-        total_weight = sum(parse_header(payload).weight for payload in payloads)
-        return compute_mean(sums, total_weight, get_fraction_bits(self.job))
+    def compute_expected_sums(self, payloads: Sequence[bytes]) -> np.ndarray:
+        sums = np.zeros(self.scheme.count_sums(len(self.blocks[0])), self.scheme.sum_dtype)
+        self.scheme.fold_updates(sums, 0, payloads)
+        return sums
 
     def create_ticket(self, round_number: int, client_id: str = "client") -> str:
         return Ticket(self.job.job_id, round_number, client_id).encode()
@@ -388,6 +379,10 @@ class ScriptedLeader:
         async with self.get_device(client_id).request("GET", self.urls[0] + path, **options) as response:
             return await response.read()
 
+    def _create_delta(self, seed: int) -> np.ndarray:
+        normals = np.random.default_rng(seed).standard_normal(len(self.blocks[0]), np.float32)
+        return normals * np.float32(UPDATE_RMS / 4)
+
     def _append_manifest(self, change: Change | None) -> None:
         manifest = Manifest(
             job_id=self.job.job_id,
@@ -406,7 +401,7 @@ async def iterate_chunks(data: memoryview) -> AsyncIterator[memoryview]:
 
 @contextlib.asynccontextmanager
 async def serve_leader(directory: Path, coordinator_count: int = 1) -> AsyncIterator[ScriptedLeader]:
-    """Serve the coordinators' ports of a provisioned cluster. The first one leads."""
+    """Run the key holder of a provisioned cluster, and serve its coordinators' ports. The first one leads."""
     async with contextlib.AsyncExitStack() as stack:
         nodes = [
             await stack.enter_async_context(
@@ -419,6 +414,11 @@ async def serve_leader(directory: Path, coordinator_count: int = 1) -> AsyncIter
             await stack.enter_async_context(
                 serve_routes(node, leader.create_routes(node.config.node_id), lambda: True)
             )
+        await stack.enter_async_context(
+            run_tasks([run_key_holder(get_node_directory(directory, "key-holder-1"))])
+        )
+        # On a busy machine, an aggregator would otherwise answer "received" before the key holder's verdict.
+        stack.enter_context(mock.patch("fedlap.aggregator.upload.service._VERDICT_WAIT_SECONDS", 60))
         yield leader
 
 

@@ -14,7 +14,6 @@ from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import (
     FedlapError,
-    FencedError,
     IntegrityError,
     NotFoundError,
     UnauthenticatedError,
@@ -81,7 +80,6 @@ class CoordinatorClient:
             self._urls[node_id] = url
 
     async def register_continuously(self, address: AggregatorAddress) -> None:
-        """Return when the leader requires a new incarnation."""
         await run_until_first_exit(*(self._register_with(node_id, address) for node_id in self._urls))
 
     async def read_blob(self, digest: str) -> bytes:
@@ -173,8 +171,8 @@ class CoordinatorClient:
         url, configured_url = self._urls[node_id], self._configured_urls[node_id]
         try:
             await post_address(url)
-        except FedlapError as error:
-            if url == configured_url or isinstance(error, FencedError):
+        except FedlapError:
+            if url == configured_url:
                 raise
             await post_address(configured_url)
             logger.info("%s answers at its configured address %s again", node_id, configured_url)
@@ -191,9 +189,6 @@ class CoordinatorClient:
                 await self._send_registration(
                     node_id, address, min(seconds, _MAX_REGISTRATION_TIMEOUT_SECONDS)
                 )
-            except FencedError as error:
-                logger.warning("%s ends this incarnation: %s", node_id, error)
-                return
             except FedlapError as error:
                 timeout.record_duration(time.monotonic() - start_time)
                 if isinstance(error, UnauthenticatedError) and self._registration_errors.get(node_id) != str(

@@ -15,15 +15,14 @@ from fedlap.protocol.errors import FencedError, UnavailableError
 from fedlap.protocol.node_messages import (
     ADDRESS_NOTICE_PATH,
     EXCHANGE_PATH,
-    MAX_LEADERLESS_SECONDS,
     AddressNotice,
     ExchangeReply,
     ExchangeRequest,
-    HeldUpdates,
 )
 from fedlap.transport.server import create_compressed_response, create_response, get_identity, read_message
 
 _MAX_REQUEST_SIZE_BYTES = 64 * 2**20
+_MAX_LEADERLESS_SECONDS = 100.0
 
 
 class ExchangeService:
@@ -43,8 +42,7 @@ class ExchangeService:
         self._check_ins = check_ins
         self._coordinators = coordinators
         self._highest = (0, 0)
-        self._deletion_time = time.monotonic() + MAX_LEADERLESS_SECONDS
-        self._held_updates: tuple[HeldUpdates, ...] = ()
+        self._deletion_time = time.monotonic() + _MAX_LEADERLESS_SECONDS
         self._lock = asyncio.Lock()
         self._lineage_changed = asyncio.Event()
         self.routes = [
@@ -60,12 +58,9 @@ class ExchangeService:
         """Only a leader's view closes a round, and no update may outlive its round."""
         while True:
             await asyncio.sleep(max(self._deletion_time - time.monotonic(), 1.0))
-            self._delete_expired_updates()
-
-    def _delete_expired_updates(self) -> None:
-        if time.monotonic() >= self._deletion_time:
-            for open_round in self._state.list_rounds():
-                open_round.drop_uploads(list(open_round.uploads.values()))
+            if time.monotonic() >= self._deletion_time:
+                for open_round in self._state.list_rounds():
+                    open_round.drop_uploads(list(open_round.uploads.values()))
 
     async def _handle_address_notice(self, request: web.Request) -> web.Response:
         notice = await read_message(request, AddressNotice)
@@ -83,13 +78,7 @@ class ExchangeService:
             if (position := (message.epoch, message.number)) <= self._highest:
                 raise FencedError(f"request {position} does not follow request {self._highest}")
             self._highest = position
-            # A leader that has lost this aggregator sets needs_fleet_snapshot until it gets a reply. Its
-            # retention of the holding expires meanwhile, so those requests must not postpone the deletion.
-            if not message.needs_fleet_snapshot:
-                self._delete_expired_updates()  # After a process pause, this request can precede the timer.
-                self._deletion_time = received_at + MAX_LEADERLESS_SECONDS
-            if message.held_updates is not None:
-                self._held_updates = message.held_updates
+            self._deletion_time = received_at + _MAX_LEADERLESS_SECONDS
             if message.view is not None:
                 # The sender is running and holds every blob that the view names.
                 self._coordinators.prefer_coordinator(get_identity(request).subject)
@@ -126,6 +115,5 @@ class ExchangeService:
                     fleet_snapshot=snapshot,
                     unadopted_job_ids=self._check_ins.invitations.unadopted_job_ids,
                     contacts=self._check_ins.pop_contacts(),
-                    held_updates=self._held_updates if message.needs_fleet_snapshot else (),
                 ),
             )

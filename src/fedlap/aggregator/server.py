@@ -46,13 +46,11 @@ async def run_aggregator(directory: Path, stop_requested: asyncio.Event | None =
         await _follow_lineage(directory, stop_requested)
         if stop_requested.is_set():
             return
-        logger.warning(
-            "this aggregator starts afresh, because the leader has another history or requires that"
-        )
+        logger.warning("this aggregator starts afresh, because the leader has another history")
 
 
 async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> None:
-    """Serve as one incarnation, until it has drained, a leader of another lineage calls, or one ends it."""
+    """Serve as one incarnation, until it has drained or a leader of another lineage calls."""
     async with open_node(directory) as node, contextlib.AsyncExitStack() as stack:
         executor = ThreadPoolExecutor(min(node.config.thread_count, _MAX_FOLD_THREADS), "fold")
         stack.callback(executor.shutdown, wait=False, cancel_futures=True)

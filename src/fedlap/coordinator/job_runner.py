@@ -11,7 +11,6 @@ from fedlap import failpoints
 from fedlap.aggregation.masking.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool, IncompleteRound
-from fedlap.coordinator.aggregators.routing import MAX_ROUTED_COHORT_SIZE, choose_weights
 from fedlap.coordinator.allocator import JobDemand
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
@@ -90,13 +89,7 @@ class JobRunner:
     @property
     def weights(self) -> Mapping[str, float]:
         """They change with a version or a cohort, so that they cause no announcement of their own."""
-        weights, pool = self._load.weights, self._pool
-        if self.chain.descriptor.masking is not None:
-            return weights
-        accepting = tuple(
-            (key, weights.get(key, 1.0)) for key in sorted(pool.live.keys() - pool.draining_ids)
-        )
-        return choose_weights(accepting, tuple(item.client_ids for item in self.scheduler.open_rounds))
+        return self._load.weights
 
     @property
     def poll_seconds(self) -> float:
@@ -240,8 +233,6 @@ class JobRunner:
             unassigned_ids=invitations.list_unassigned_ids(),
             uninvited_ids=tuple(self._uninvited_ids),
             aggregator_weights=dict(self.weights),
-            ignores_sites=self.chain.descriptor.masking is None
-            and self.chain.descriptor.spec.clients_per_round <= MAX_ROUTED_COHORT_SIZE,
             fleet_rates=self.scheduler.plan.rates if self.scheduler.plan else None,
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,

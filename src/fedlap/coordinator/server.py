@@ -30,7 +30,7 @@ from fedlap.coordinator.state.service_state import expire_jobs, list_expired_ids
 from fedlap.coordinator.state.store import StateStore
 from fedlap.coordinator.upgrade import complete_job_records
 from fedlap.protocol.device_messages import CHECK_IN_PATH, AggregatorAddress
-from fedlap.protocol.errors import ConflictError, FencedError, ForbiddenError, NotFoundError, UnavailableError
+from fedlap.protocol.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from fedlap.protocol.log import Log
 from fedlap.protocol.node_messages import ENDED_JOB_PATH, REGISTER_PATH, JobView, Registration
 from fedlap.protocol.operator_messages import NODE_STATUS_PATH, CoordinatorStatus
@@ -210,8 +210,6 @@ class Coordinator:
         if address.node_id != identity.subject:
             raise ForbiddenError(f"{identity.subject} cannot register as {address.node_id}")
         self._registry.register_aggregator(Registration(address, identity.token_id))
-        if (leader := self._terms.leader) and leader.pool.absent.must_restart(address):
-            raise FencedError("it is lost or evicted, and could compute an update from those that it holds")
         return create_response()
 
     async def _list_registrations(self, request: web.Request) -> web.Response:

@@ -36,8 +36,6 @@ class AnnouncedJob(Message, frozen=True, kw_only=True):
     """AggregatorAddress.weight for this job's clients, by node id. The default is 1."""
     incarnations: dict[str, str] = msgspec.field(default_factory=dict)
     """AggregatorAddress.incarnation for this job's clients, by node id. The default is the header's."""
-    ignores_sites: bool = False
-    """The weights alone must decide each client's aggregator."""
     fleet_rates: LinkRates | None = None
     stall_timeout_seconds: float = 10.0
     report_interval_seconds: float = 10.0

@@ -22,10 +22,6 @@ ADDRESS_NOTICE_PATH = "/node/v1/address-notice"  # POST AddressNotice -> empty
 EXCHANGE_PATH = "/node/v1/exchange"  # Served by aggregators: POST ExchangeRequest -> ExchangeReply
 
 
-MAX_LEADERLESS_SECONDS = 100.0
-"""After this time without a leader that gets its replies, an aggregator deletes its updates."""
-
-
 class Registration(Message, frozen=True):
     address: AggregatorAddress
     token_id: str
@@ -140,16 +136,6 @@ class AddressNotice(Message, frozen=True):
     url: str
 
 
-class HeldUpdates(Message, frozen=True):
-    """The updates of a plain round at one aggregator. The others store it for the next leader."""
-
-    node_id: str
-    incarnation: str
-    job_id: str
-    round: int
-    client_ids: frozenset[str]
-
-
 class ExchangeRequest(Message, frozen=True, kw_only=True):
     """An aggregator refuses an (epoch, number) that is not its highest. It applies the view first."""
 
@@ -173,8 +159,6 @@ class ExchangeRequest(Message, frozen=True, kw_only=True):
     cursors: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
     """Per job and round, how many entries of the arrival order the leader already has."""
     merges: dict[str, MergeRequest] = msgspec.field(default_factory=dict)
-    held_updates: tuple[HeldUpdates, ...] | None = None
-    """Replaces the stored ones."""
 
 
 class ExchangeReply(Message, frozen=True):
@@ -190,5 +174,3 @@ class ExchangeReply(Message, frozen=True):
     fleet_snapshot: FleetSnapshot | None = None
     unadopted_job_ids: frozenset[str] = frozenset()
     """The jobs of the request's announcement whose view is not loaded. The leader sends them again."""
-    held_updates: tuple[HeldUpdates, ...] = ()
-    """The stored ones, if the request has needs_fleet_snapshot."""

@@ -7,14 +7,12 @@ from fedlap.protocol.manifest import Contribution
 
 # For the leader.
 FREEZE_PATH = "/node/v1/seal/freeze"  # SealLabel -> FreezeReply
-SELECT_PATH = "/node/v1/seal/select"  # SelectRequest -> SelectReply
+SELECT_PATH = "/node/v1/seal/select"  # SelectRequest -> empty
 REDUCE_PATH = "/node/v1/seal/reduce"  # RangeRequest -> encoded sums over all holders, or PeerFailure as JSON
 UNFREEZE_PATH = "/node/v1/seal/unfreeze"  # SealLabel -> empty
-REDIRECT_PATH = "/node/v1/seal/redirect"  # RedirectRequest -> empty
+DROP_PATH = "/node/v1/seal/drop"  # DropRequest -> empty
 # For the other holders of the selection.
 PARTIAL_SUM_PATH = "/node/v1/seal/partial-sum"  # RangeRequest -> encoded sums, or PeerFailure as JSON
-SENDER_TOKEN_HEADER = "Fedlap-Sender-Token"
-"""In that reply: the sender's token, bound to the caller. Only the leader vouches for the sender's URL."""
 
 MAX_RANGE_SUM_COUNT = 2**20
 
@@ -37,23 +35,19 @@ class FreezeReply(Message, frozen=True):
     incarnation: str
     contributions: tuple[Contribution, ...]
     credential_tags: dict[str, str] = msgspec.field(default_factory=dict)
-    """For masked updates: the key holders' tag by update digest."""
+    """The key holders' tag by update digest."""
     merged_ids: frozenset[str] = frozenset()
     """The clients whose update this aggregator cannot subtract from its sums."""
     ages_seconds: tuple[float, ...] = ()
     """For each of `contributions`, the time since it was complete."""
 
 
-class Redirection(Message, frozen=True):
-    client_ids: tuple[str, ...]
-    """The clients to send to another aggregator, instead of those of earlier redirections."""
-    drops_updates: bool = False
+class DropRequest(Message, frozen=True):
+    """Deletes updates, so that their clients send them again."""
 
-
-class RedirectRequest(Message, frozen=True):
     label: SealLabel
     """Its seal ends."""
-    redirection: Redirection
+    client_ids: tuple[str, ...]
 
 
 class SelectRequest(Message, frozen=True):
@@ -67,11 +61,6 @@ class SelectRequest(Message, frozen=True):
     timeout_seconds: Seconds
     """For one request to another holder."""
     source_sites: dict[str, str] = msgspec.field(default_factory=dict)
-
-
-class SelectReply(Message, frozen=True):
-    pad_seed: bytes | None = None
-    """This aggregator's sums include the keystream of this seed, which the leader must subtract."""
 
 
 class RangeRequest(Message, frozen=True):

@@ -13,7 +13,6 @@ from fedlap.protocol.errors import ConflictError, NotFoundError, UnavailableErro
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
 from fedlap.protocol.operator_messages import ReplicaStatus, Resignation
 from fedlap.protocol.probe_messages import HANDOVER_PATH, HandoverRequest
-from fedlap.protocol.seal_messages import SENDER_TOKEN_HEADER
 from fedlap.replication.environment import Membership
 from fedlap.replication.leadership import Leadership, LeadershipLostError
 from fedlap.replication.messages import REPLICA_PATH, Envelope
@@ -166,14 +165,11 @@ class ReplicationService:
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         envelope = await read_message(request, Envelope, max_size_bytes=MAX_REQUEST_SIZE_BYTES)
-        response = create_response(
+        return create_response(
             await self._replica.handle_request(
                 await self._network.unpack_envelope(envelope, self._replica.record)
             )
         )
-        # Without a proof it grants nothing, and needs no address of the caller, which may have changed.
-        response.headers[SENDER_TOKEN_HEADER] = self._node.credentials.token
-        return response
 
     async def _hand_over(self, request: web.Request) -> web.Response:
         message = await read_message(request, HandoverRequest)

@@ -1,10 +1,9 @@
-"""The wire format of a range of sums, and the pads that hide small plain sums. All functions block."""
+"""The wire format of a range of sums. All functions block."""
 
 import struct
 
 import numpy as np
 
-from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.protocol.errors import InvalidInputError
@@ -35,8 +34,3 @@ def add_encoded_sums(sums: Sums, encoded: bytes) -> int:
     else:
         raise InvalidInputError(f"{len(body)} bytes are not {sums.size} sums of type {sums.dtype}")
     return int(_HEADER.unpack_from(encoded)[1])
-
-
-def generate_pad(seed: bytes, start: int, sums: Sums) -> Sums:
-    """Return the pad for `sums`, which begin at index `start`. Additions wrap, so it is a one-time pad."""
-    return generate_words(seed, start, sums.size, sums.dtype)

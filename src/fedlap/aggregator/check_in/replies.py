@@ -68,7 +68,6 @@ class ReplyBuilder:
                 item,
                 incarnation=self.job.incarnations.get(item.node_id, item.incarnation),
                 weight=self.job.aggregator_weights.get(item.node_id, 1.0),
-                site="" if self.job.ignores_sites else item.site,
             )
             for item in announcement.aggregators
         )

@@ -1,12 +1,10 @@
 """The seal endpoints: freeze, select, and the reduce of one range of sums over all holders.
 
-Only the leader selects, and only the selection's other holders get this aggregator's sums. In a plain job,
-a small part travels under a pad whose seed only the leader gets, and the leader gets only the total.
+Only the leader selects, and only the selection's other holders get this aggregator's sums.
 """
 
 import asyncio
 import dataclasses
-import secrets
 import time
 import weakref
 from collections.abc import Mapping
@@ -16,8 +14,7 @@ import aiohttp
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedlap.aggregation.masking.keystream import SEED_SIZE_BYTES
-from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, encode_sums, generate_pad
+from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, encode_sums
 from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.seal.tree import choose_children
@@ -37,8 +34,6 @@ from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.server import create_compressed_response, create_response, get_identity, read_message
 
-MIN_UNPADDED_UPDATES = 16
-"""A pad more than doubles the bytes of a plain sum, so larger parts go without."""
 _MAX_SELECT_SIZE_BYTES = 8 * 2**20
 # Paced uploads complete just before the seal, so it waits this long for their range checks.
 _VERDICT_WAIT_SECONDS = 0.4
@@ -53,7 +48,6 @@ class _Part:
 
     request: api.SelectRequest
     client_ids: frozenset[str]
-    pad_seed: bytes | None
 
 
 class _Total(NamedTuple):
@@ -65,7 +59,6 @@ class SealService:
     def __init__(self, node: NodeContext, state: AggregatorState, metrics: AggregatorMetrics) -> None:
         self._node_id = node.config.node_id
         self._http = node.http
-        self._verifier = node.verifier
         self._state = state
         self._metrics = metrics
         self._parts: weakref.WeakKeyDictionary[OpenRound, _Part] = weakref.WeakKeyDictionary()
@@ -74,7 +67,7 @@ class SealService:
             web.post(api.FREEZE_PATH, self._handle_freeze),
             web.post(api.SELECT_PATH, self._handle_select),
             web.post(api.UNFREEZE_PATH, self._handle_unfreeze),
-            web.post(api.REDIRECT_PATH, self._handle_redirect),
+            web.post(api.DROP_PATH, self._handle_drop),
             web.post(api.REDUCE_PATH, self._handle_reduce),
             web.post(api.PARTIAL_SUM_PATH, self._handle_partial_sum, roles=["aggregator"]),
         ]
@@ -111,13 +104,9 @@ class SealService:
         open_round = self._get_round(message.label)
         open_round.selection_size = message.selection_size
         if open_round not in self._parts or self._parts[open_round].request.label != message.label:
-            is_exposed = open_round.job.masking is None and len(message.source_urls) > 1
-            is_padded = is_exposed and 0 < len(client_ids) < MIN_UNPADDED_UPDATES
-            self._parts[open_round] = _Part(
-                message, client_ids, secrets.token_bytes(SEED_SIZE_BYTES) if is_padded else None
-            )
+            self._parts[open_round] = _Part(message, client_ids)
         self._selected.notify()
-        return create_response(api.SelectReply(self._parts[open_round].pad_seed))
+        return create_response()
 
     async def _handle_unfreeze(self, request: web.Request) -> web.Response:
         label = self._require_lineage(await read_message(request, api.SealLabel))
@@ -125,14 +114,12 @@ class SealService:
         self._state.changed.notify()
         return create_response()
 
-    async def _handle_redirect(self, request: web.Request) -> web.Response:
-        message = await read_message(request, api.RedirectRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
-        session = self._get_session(self._require_lineage(message.label))
-        session.fence.unfreeze_round(message.label)
-        (open_round := self._get_round(message.label)).redirect_clients(message.redirection)
-        if not message.redirection.client_ids and session.storage_problem:
-            # The other aggregators send their clients to this one.
-            open_round.request_merge(open_round.contributions)
+    async def _handle_drop(self, request: web.Request) -> web.Response:
+        message = await read_message(request, api.DropRequest, max_size_bytes=_MAX_SELECT_SIZE_BYTES)
+        self._get_session(self._require_lineage(message.label)).fence.unfreeze_round(message.label)
+        open_round = self._get_round(message.label)
+        client_ids = open_round.contributions.keys() & message.client_ids
+        open_round.drop_uploads([open_round.uploads[client_id] for client_id in client_ids])
         self._state.changed.notify()
         return create_response()
 
@@ -140,16 +127,14 @@ class SealService:
         message = await read_message(request, api.RangeRequest)
         part = await self._wait_for_part(message)
         caller_id = get_identity(request).subject
-        if (caller_url := self._get_peer_urls(part).get(caller_id)) is None:
+        if caller_id not in self._get_peer_urls(part):
             raise ForbiddenError(f"{caller_id} holds no other part of this selection")
         if not self._get_peer_urls(part).keys() - {caller_id} >= set(message.other_ids):
             raise ForbiddenError("other_ids must name further holders of this selection")
         # These requests expire before the caller's, so that the error names the right node.
         timeout_seconds = _NESTED_TIMEOUT_SHARE * part.request.timeout_seconds
         result = await self._add_sums(part, message, dict.fromkeys(message.other_ids, ()), timeout_seconds)
-        response = await _create_sums_response(result)
-        response.headers[api.SENDER_TOKEN_HEADER] = self._http.get_token(caller_url)
-        return response
+        return await _create_sums_response(result)
 
     async def _handle_reduce(self, request: web.Request) -> web.Response:
         message = await read_message(request, api.RangeRequest)
@@ -157,10 +142,6 @@ class SealService:
         sites = {node_id: part.request.source_sites.get(node_id, "") for node_id in part.request.source_urls}
         children = choose_children(self._node_id, sites, message.rotation)
         result = await self._add_sums(part, message, children, part.request.timeout_seconds)
-        if isinstance(result, _Total):
-            job, count = self._get_round(message.label).job, result.update_count
-            if job.masking is None and count < job.min_updates:
-                raise ForbiddenError(f"a sum of {count} updates is below min_updates = {job.min_updates}")
         return await _create_sums_response(result)
 
     async def _add_sums(
@@ -174,14 +155,13 @@ class SealService:
         urls = part.request.source_urls
         fetches = {
             node_id: asyncio.create_task(
-                self._fetch_partial_sum(
-                    node_id, urls[node_id], replace(message, other_ids=other_ids), timeout_seconds
-                )
+                self._fetch_partial_sum(urls[node_id], replace(message, other_ids=other_ids), timeout_seconds)
             )
             for node_id, other_ids in children.items()
         }
         try:
-            sums, update_count = await self._read_sums(part, message), len(part.client_ids)
+            open_round, update_count = self._get_round(message.label), len(part.client_ids)
+            sums = await open_round.read_sums(part.client_ids, message.start, message.stop)
             for node_id, fetch in fetches.items():
                 try:
                     if isinstance(reply := await fetch, api.PeerFailure):
@@ -196,7 +176,7 @@ class SealService:
         return _Total(sums, update_count)
 
     async def _fetch_partial_sum(
-        self, node_id: str, url: str, message: api.RangeRequest, timeout_seconds: float
+        self, url: str, message: api.RangeRequest, timeout_seconds: float
     ) -> bytes | api.PeerFailure:
         async with self._http.request(
             "POST",
@@ -204,24 +184,14 @@ class SealService:
             data=encode_message(message),
             timeout=aiohttp.ClientTimeout(total=timeout_seconds),
         ) as response:
-            # Otherwise a leader could reach min_updates with one part, repeated or beside sums of its own.
-            sender = self._verifier.verify_token(response.headers.get(api.SENDER_TOKEN_HEADER, ""))
-            if (sender.role, sender.subject) != ("aggregator", node_id):
-                raise ForbiddenError(f"{url} is the address of {sender.subject}, not of {node_id}")
             body = await response.read()
         return decode_message(body, api.PeerFailure) if response.content_type == "application/json" else body
-
-    async def _read_sums(self, part: _Part, message: api.RangeRequest) -> Sums:
-        sums = await self._get_round(message.label).read_sums(part.client_ids, message.start, message.stop)
-        if part.pad_seed is not None:
-            sums += await asyncio.to_thread(generate_pad, part.pad_seed, message.start, sums)
-        return sums
 
     def _get_peer_urls(self, part: _Part) -> dict[str, str]:
         return {node_id: url for node_id, url in part.request.source_urls.items() if node_id != self._node_id}
 
     async def _wait_for_part(self, message: api.RangeRequest) -> _Part:
-        """The leader sends a masked round's selection and its first reduce together."""
+        """The leader sends a round's selection and its first reduce together."""
         fence = self._get_session(message.label).fence
         await self._selected.wait_until(
             lambda: not fence.awaits_selection(message.label), _SELECTION_WAIT_SECONDS

@@ -25,7 +25,6 @@ from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import CheckResult, RoundReference
 from fedlap.protocol.manifest import Contribution, ManifestChain
 from fedlap.protocol.node_messages import RoundProgress
-from fedlap.protocol.seal_messages import Redirection
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.tls.transfers import MAX_INLINE_BYTES
 
@@ -313,20 +312,6 @@ class OpenRound:
         duplicate_ids = (self.contributions.keys() & client_ids) - self.merged_ids
         self.redirections |= dict.fromkeys(duplicate_ids, "another aggregator holds this update")
         self.drop_uploads([self.uploads[client_id] for client_id in duplicate_ids])
-
-    def redirect_clients(self, redirection: Redirection) -> None:
-        """Refuse the next request of each client, which then sends its update to another aggregator."""
-        self.redirections = dict.fromkeys(
-            redirection.client_ids, "this round's updates must be at one other aggregator"
-        )
-        uploads = [
-            self.uploads[client_id] for client_id in self.contributions.keys() & redirection.client_ids
-        ]
-        if redirection.drops_updates:
-            self.drop_uploads(uploads)
-        elif uploads:
-            # Only a new incarnation makes a client ask about an update that was received.
-            self._quota.report_lost_updates()
 
     def close(self) -> None:
         """Refuse further bytes and delete every upload. The round's tasks must be cancelled first."""

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import errno
 import itertools
 import time
 
@@ -21,13 +20,7 @@ from fedlap.coordinator.state.service_state import ServiceState
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.errors import FedlapError, FencedError, UnavailableError
-from fedlap.protocol.node_messages import (
-    EXCHANGE_PATH,
-    ClusterView,
-    ExchangeReply,
-    ExchangeRequest,
-    HeldUpdates,
-)
+from fedlap.protocol.node_messages import EXCHANGE_PATH, ClusterView, ExchangeReply, ExchangeRequest
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
 
@@ -56,7 +49,6 @@ class _Session:
     """
     has_failed: bool = False
     idle_count: int = 0
-    held_updates: tuple[HeldUpdates, ...] = ()
 
 
 def _compute_interval(runner: JobRunner) -> float:
@@ -151,10 +143,6 @@ class AggregatorChannels:
                 slow_timeout.record_duration(time.monotonic() - start_time if is_slow else 0.0)
                 if is_aggregator_lost(failure_count, is_timeout, has_other_answered):
                     pool.drop_aggregator(node_id, error)
-                    # Any other error can come from a running process, or from the route to it.
-                    is_port_closed = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
-                    if is_port_closed and not pool.registry.may_be_running(node_id):
-                        pool.absent.forget_aggregator(node_id)  # Its files ended with its process.
                     self._sessions[node_id] = _Session(has_failed=True)
                     await asyncio.sleep(_IDLE_INTERVAL_SECONDS)
             else:
@@ -188,10 +176,6 @@ class AggregatorChannels:
             known_numbers = {key: number for key, number in session.job_numbers.items() if key in view.jobs}
             announcement = announcer.create_announcement(session.announcement_number, known_numbers)
         demand = self._compute_check_in_demand()
-        # The first reply returns those of the former leader.
-        held_updates = tuple(
-            item for item in self._list_held_updates() if item.node_id != address.node_id and session.view
-        )
         request = ExchangeRequest(
             epoch=self._store.epoch,
             number=next(self._request_numbers),
@@ -207,7 +191,6 @@ class AggregatorChannels:
             merges=pool.assign_merges(
                 address.node_id, filter(None, (item.incomplete_round for item in runners))
             ),
-            held_updates=None if held_updates == session.held_updates else held_updates,
         )
         reply = await self._node.http.request_json(
             "POST",
@@ -219,16 +202,13 @@ class AggregatorChannels:
             if connect_timeout_seconds < timeout_seconds
             else None,
         )
-        known, previous_updates = pool.connected.get(address.node_id), self._list_held_updates()
+        known = pool.connected.get(address.node_id)
         if known is not None and known.address.incarnation != reply.status.incarnation:
             pool.drop_aggregator(address.node_id, "it restarted")
             self._sessions[address.node_id] = _Session()
             return 0.0
         pool.record_status(address, reply.status)
-        pool.absent.adopt_held_updates(reply.held_updates)
-        if len(pool.connected) > 1 and self._list_held_updates() != previous_updates:
-            pool.changed.notify()
-        session.view, session.idle_count, session.held_updates = view, reply.idle_count, held_updates
+        session.view, session.idle_count = view, reply.idle_count
         session.job_numbers = {job_id: session.job_numbers.get(job_id, 0) for job_id in job_ids}
         if announcement is not None:
             session.announcement_number = announcement.number
@@ -243,23 +223,6 @@ class AggregatorChannels:
         if runners and any(not report.is_invited for report in reports):
             return _DECISION_INTERVAL_SECONDS
         return min((*map(_compute_interval, runners), _IDLE_INTERVAL_SECONDS))
-
-    def _list_held_updates(self) -> list[HeldUpdates]:
-        """Return the holdings that can be all of a plain selection but one update."""
-        pool, held_updates = self._pool, list[HeldUpdates]()
-        for job_id, runner in self._supervisor.runners.items():
-            if (job := runner.chain.descriptor).masking is not None:
-                continue
-            min_count = max(job.min_updates - 1, 1)
-            for number in (open_round.number for open_round in runner.scheduler.open_rounds):
-                absent = pool.absent.list_held_updates(job_id, number)
-                held_updates += (item for item in absent if len(item.client_ids) >= min_count)
-                held_updates += (
-                    HeldUpdates(node_id, item.address.incarnation, job_id, number, frozenset(client_ids))
-                    for node_id, item in pool.live.items()
-                    if len(client_ids := item.arrivals.get((job_id, number), ())) >= min_count
-                )
-        return held_updates
 
     def _record_reports(self, reply: ExchangeReply) -> dict[str, tuple[str, ...]]:
         """Return ExchangeRequest.invited_ids."""

@@ -12,7 +12,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
-from fedlap.coordinator.aggregators.absent import AbsentHoldings
 from fedlap.coordinator.aggregators.latency import ExchangeLatencies
 from fedlap.coordinator.aggregators.load import AggregatorLoad, LoadSample
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
@@ -86,7 +85,6 @@ class AggregatorPool:
         self.connected: dict[str, LiveAggregator] = {}
         """The aggregators that answer, evicted or not."""
         self.evictions: dict[str, Eviction] = {}
-        self.absent = AbsentHoldings(registry)
         self.other_history_ids: set[str] = set()
         """The aggregators that refuse this leader for a later one, although a majority confirms it."""
         self._fleet_sample, self._revocations = FleetSample(), revocations
@@ -311,17 +309,12 @@ class AggregatorPool:
         if self.answered_at > item.answered_at + self.timeout_seconds / 2:
             item.silent_at = self.answered_at
         item.status, item.merging_ids, item.answered_at = status, set(), self.answered_at
-        if node_id in self.evictions:
-            self.absent.record_arrivals(item.address, item.arrivals)
-        else:
-            self.absent.forget_aggregator(node_id)
 
     def drop_aggregator(self, node_id: str, reason: object) -> None:
         """Disregard an aggregator and its updates until it answers again."""
         if aggregator := self.connected.pop(node_id, None):
             logger.warning("aggregator %s is lost: %s", node_id, reason)
             self._loss_times[node_id] = time.monotonic()
-            self.absent.record_arrivals(aggregator.address, aggregator.arrivals)
             self._loss_count += aggregator.status.spool_bytes > 0
             aggregator.lost.set()
             self._record_change()
@@ -333,7 +326,6 @@ class AggregatorPool:
         if aggregator is None or aggregator.address.incarnation == address.incarnation:
             self.evictions[address.node_id] = Eviction(address.incarnation, reason)
             if aggregator is not None:
-                self.absent.record_arrivals(aggregator.address, aggregator.arrivals)
                 self._loss_count += aggregator.status.spool_bytes > 0
                 aggregator.lost.set()
                 self.connected[address.node_id] = dataclasses.replace(aggregator, lost=asyncio.Event())
@@ -342,8 +334,6 @@ class AggregatorPool:
     def readmit_aggregator(self, node_id: str) -> None:
         if self.evictions.pop(node_id, None):
             logger.info("aggregator %s is readmitted", node_id)
-            if node_id in self.connected:
-                self.absent.forget_aggregator(node_id)
             self._record_change()
 
     def _record_change(self) -> None:

@@ -7,10 +7,9 @@ from collections.abc import Callable, Coroutine, Mapping, Sequence
 from typing import TypeVar
 
 import aiohttp
-import numpy as np
 from msgspec.structs import replace
 
-from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, generate_pad
+from fedlap.aggregation.schemes.partial_sums import add_encoded_sums
 from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.coordinator.aggregators.pool import LiveAggregator
 from fedlap.protocol import seal_messages as api
@@ -88,7 +87,6 @@ class SealAttempt:
         self._on_slow_request = on_slow_request
         self._parts: Mapping[str, Sequence[str]] = {}
         self._source_aggregator_ids: list[str] = []
-        self._pad_seeds: list[bytes] = []
         self._is_frozen = False
         self._selection_size = 0
 
@@ -102,9 +100,14 @@ class SealAttempt:
         start_time = time.monotonic()
 
         async def freeze_aggregator(node_id: str) -> api.FreezeReply:
-            reply = (await self._send_messages(api.FREEZE_PATH, {node_id: self._label}, api.FreezeReply))[
-                node_id
-            ]
+            url, seconds = (
+                self._aggregators[node_id].address.url + api.FREEZE_PATH,
+                self._request_timeout_seconds,
+            )
+            request = self._http.request_json(
+                "POST", url, self._label, api.FreezeReply, timeout_seconds=seconds
+            )
+            reply = await self._await_reply(node_id, request, [node_id], _SilenceTimer(seconds))
             # The ages of all replies refer to one time, although an aggregator may answer late.
             delay_seconds = time.monotonic() - start_time
             return replace(reply, ages_seconds=tuple(age - delay_seconds for age in reply.ages_seconds))
@@ -120,18 +123,19 @@ class SealAttempt:
         self._selection_size = sum(map(len, parts.values()))
 
     async def send_selection(self) -> None:
-        """A plain round's reduce needs the replies. A masked one's may overlap this call."""
         urls = {node_id: self._aggregators[node_id].address.url for node_id in self._source_aggregator_ids}
         sites = self._get_source_sites()
-        timeout_seconds = _PEER_TIMEOUT_SHARE * self._request_timeout_seconds
-        requests = {
-            node_id: api.SelectRequest(
-                self._label, tuple(part), urls, self._selection_size, timeout_seconds, sites
+        seconds = self._request_timeout_seconds
+
+        async def send_part(node_id: str, part: Sequence[str]) -> None:
+            message = api.SelectRequest(
+                self._label, tuple(part), urls, self._selection_size, _PEER_TIMEOUT_SHARE * seconds, sites
             )
-            for node_id, part in self._parts.items()
-        }
-        replies = await self._send_messages(api.SELECT_PATH, requests, api.SelectReply)
-        self._pad_seeds = [reply.pad_seed for reply in replies.values() if reply.pad_seed is not None]
+            url = self._aggregators[node_id].address.url + api.SELECT_PATH
+            request = self._http.request_json("POST", url, message, timeout_seconds=seconds)
+            await self._await_reply(node_id, request, [node_id], _SilenceTimer(seconds))
+
+        await run_all(*map(send_part, self._parts, self._parts.values()))
 
     async def reduce_range(self, start: int, sums: Sums) -> None:
         """Fill `sums` with the selection's sums from index `start`."""
@@ -161,8 +165,6 @@ class SealAttempt:
             sums.fill(0)
             if (update_count := add_encoded_sums(sums, encoded)) != self._selection_size:
                 raise AggregatorError(node_id, f"it summed {update_count} of {self._selection_size} updates")
-            for seed in self._pad_seeds:
-                np.subtract(sums, generate_pad(seed, start, sums), out=sums)
 
         encoded = await self._await_reply(node_id, fetch_sums(), self._source_aggregator_ids, silence)
         await asyncio.to_thread(decode_sums, encoded)
@@ -174,14 +176,9 @@ class SealAttempt:
             api.UNFREEZE_PATH, dict.fromkeys(live_ids if self._is_frozen else (), self._label)
         )
 
-    async def redirect_clients(self, redirections: Mapping[str, api.Redirection]) -> None:
-        """A later attempt makes up for a lost request."""
-        requests = {node_id: api.RedirectRequest(self._label, item) for node_id, item in redirections.items()}
-        await self._send_notices(api.REDIRECT_PATH, requests)
-
     async def drop_updates(self, client_ids: tuple[str, ...]) -> None:
-        redirection = api.Redirection(client_ids, drops_updates=True)
-        await self.redirect_clients(dict.fromkeys(self._aggregators, redirection))
+        request = api.DropRequest(self._label, client_ids)
+        await self._send_notices(api.DROP_PATH, dict.fromkeys(self._aggregators, request))
 
     def _get_source_sites(self) -> dict[str, str]:
         return {node_id: self._aggregators[node_id].address.site for node_id in self._source_aggregator_ids}
@@ -197,20 +194,6 @@ class SealAttempt:
         await asyncio.gather(
             *(run_until_first_exit(send_notice(key), self._aggregators[key].lost.wait()) for key in messages)
         )
-
-    async def _send_messages(
-        self, path: str, messages: Mapping[str, object], reply_type: type[ResultT]
-    ) -> dict[str, ResultT]:
-        async def send_message(node_id: str) -> ResultT:
-            url = self._aggregators[node_id].address.url + path
-            request = self._http.request_json(
-                "POST", url, messages[node_id], reply_type, timeout_seconds=self._request_timeout_seconds
-            )
-            return await self._await_reply(
-                node_id, request, [node_id], _SilenceTimer(self._request_timeout_seconds)
-            )
-
-        return dict(zip(messages, await run_all(*map(send_message, messages)), strict=True))
 
     async def _await_reply(
         self,

@@ -10,7 +10,7 @@ request, so every later attempt of any leader finishes the round from them, with
 import asyncio
 import logging
 import time
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -19,7 +19,6 @@ from fedlap.aggregation.masking.masked_format import compute_check_digest
 from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import SLOW_REQUEST_TIMEOUTS, AggregatorError, SealAttempt
-from fedlap.coordinator.commit.gathering import Gathering
 from fedlap.coordinator.commit.means import PlainMean, RoundMean, collect_masked_sums, unmask_sums
 from fedlap.coordinator.commit.preparer import (
     PreparedVersion,
@@ -27,12 +26,7 @@ from fedlap.coordinator.commit.preparer import (
     encode_contributors,
     prepare_evaluation,
 )
-from fedlap.coordinator.commit.selection import (
-    ExposureError,
-    SelectionError,
-    assign_contributions,
-    select_contributions,
-)
+from fedlap.coordinator.commit.selection import SelectionError, assign_contributions, select_contributions
 from fedlap.coordinator.links.monitor import LinkMonitor
 from fedlap.coordinator.scheduling.round_machine import SealFailed
 from fedlap.coordinator.state.local_blobs import LocalBlobs
@@ -43,7 +37,7 @@ from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.protocol.manifest import Contribution, ContributorList, ManifestChain
-from fedlap.protocol.seal_messages import FreezeReply, Redirection, SealLabel
+from fedlap.protocol.seal_messages import SealLabel
 from fedlap.runtime.node import NodeContext
 from fedlap.runtime.retry import AdaptiveTimeout
 from fedlap.runtime.tasks import run_all
@@ -70,7 +64,6 @@ class Sealer:
         self._monitor = monitor
         self._attempt_numbers = attempt_numbers
         self._request_timeout = AdaptiveTimeout()
-        self._gathering: Gathering | None = None
         self._refused_round: RoundReference | None = None
 
     async def prepare_version(self, chain: ManifestChain) -> PreparedVersion | SealFailed:
@@ -113,7 +106,7 @@ class Sealer:
             await attempt.unfreeze_round()
             uncounted_ids = error.uncounted_ids if isinstance(error, SelectionError) else frozenset()
             has_durable_sums = self._get_job(chain).sealed_round is not None
-            return SealFailed(str(error), has_durable_sums, uncounted_ids, isinstance(error, ExposureError))
+            return SealFailed(str(error), has_durable_sums, uncounted_ids)
 
     async def collect_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
         """Select the round's updates and obtain their sum, without applying it."""
@@ -143,39 +136,11 @@ class Sealer:
         """Return the selection, and its encoded contributor list."""
         replies = await attempt.freeze_round()
         await reach_step("seal.frozen")
-        round_key = chain.descriptor.job_id, chain.latest_version + 1
-        holdings = self._pool.absent.list_client_ids(*round_key)
-        absent_holdings = [client_ids for node_id, client_ids in holdings.items() if node_id not in replies]
-        try:
-            selection = select_contributions(chain.descriptor, replies.values(), absent_holdings)
-        except ExposureError as error:
-            self._pool.absent.request_restarts(*round_key)
-            await attempt.redirect_clients(self._plan_redirections(chain, replies, error.uncounted_ids))
-            raise
+        selection = select_contributions(chain.descriptor, replies.values())
         contributors = encode_contributors(chain, selection)
         attempt.set_selection(compute_digest(contributors), assign_contributions(selection, replies))
         await reach_step("seal.selected")
         return selection, contributors
-
-    def _plan_redirections(
-        self, chain: ManifestChain, replies: Mapping[str, FreezeReply], uncounted_ids: Set[str]
-    ) -> dict[str, Redirection]:
-        job, now, timeout_seconds = self._get_job(chain), time.monotonic(), self._pool.timeout_seconds
-        round_key = job.job_id, chain.latest_version + 1
-        if self._gathering is None or self._gathering.round_key != round_key:
-            # One more update avoids that a second aggregator reads one.
-            delivered_ids = {item.client_id for reply in replies.values() for item in reply.contributions}
-            is_complete = all(delivered_ids.issuperset(cohort.client_ids) for cohort in job.cohorts[:1])
-            due_time = now if is_complete else now + timeout_seconds
-            self._gathering = Gathering(*round_key, chain.descriptor.min_updates, due_time)
-        held_ids = {
-            node_id: {item.client_id for item in reply.contributions} - uncounted_ids
-            for node_id, reply in replies.items()
-        }
-        is_uploading = self._pool.get_progress(*round_key).active_upload_count > 0
-        return self._gathering.plan_redirections(
-            held_ids, self._pool.draining_ids, is_uploading, now, timeout_seconds
-        )
 
     async def _read_contributions(self, digest: str) -> Sequence[Contribution]:
         return decode_message(await self._blobs.read_blob(digest), ContributorList).contributions

@@ -16,23 +16,9 @@ class SelectionError(ConflictError):
         self.uncounted_ids = uncounted_ids
 
 
-class ExposureError(SelectionError):
-    """The round needs every update, and its version would show one of them to an aggregator."""
-
-    def __init__(self, uncounted_ids: Set[str]) -> None:
-        super().__init__(
-            "an aggregator could compute the only update that it lacks, so the round needs one more update, "
-            "or min_updates of them at one aggregator; start another client, or repair the clients' links",
-            uncounted_ids,
-        )
-
-
-def select_contributions(
-    job: JobDescriptor, replies: Collection[FreezeReply], absent_holdings: Iterable[Set[str]] = ()
-) -> list[Contribution]:
+def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -> list[Contribution]:
     """Return each client's first update, one per credential, sorted by client_id, wherever it is held.
 
-    `absent_holdings` has, for each aggregator without a reply, the clients whose updates it may still hold.
     Raises SelectionError if the updates do not suffice.
     """
     offered = [contribution for reply in replies for contribution in reply.contributions]
@@ -62,12 +48,6 @@ def select_contributions(
             f"{len(selection)} of {len(offered)} updates count, fewer than min_updates = {job.min_updates}",
             uncounted_ids,
         )
-    if job.masking is None:
-        held_sets = [set(reply.contributions) for reply in replies]
-        held_sets += [{item for item in selection if item.client_id in ids} for ids in absent_holdings]
-        selection = _omit_exposed_updates(selection, held_sets)
-        if len(selection) < job.min_updates:
-            raise ExposureError(uncounted_ids)
     return sorted(selection, key=lambda contribution: contribution.client_id)
 
 
@@ -86,17 +66,6 @@ def assign_contributions(
     for contribution in selection:
         parts[source_aggregator_ids[contribution]].append(contribution.client_id)
     return parts
-
-
-def _omit_exposed_updates(
-    selection: list[Contribution], held_sets: Collection[Set[Contribution]]
-) -> list[Contribution]:
-    """Return the largest subset of `selection` of which no aggregator lacks exactly one update."""
-    while True:
-        lacked_lists = ([item for item in selection if item not in held] for held in held_sets)
-        if (exposed := next((lacked[0] for lacked in lacked_lists if len(lacked) == 1), None)) is None:
-            return selection
-        selection = [item for item in selection if item != exposed]
 
 
 def _rank_contribution(item: Contribution) -> tuple[int, int, int, str, str]:

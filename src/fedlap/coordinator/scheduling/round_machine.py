@@ -10,8 +10,6 @@
                 the attempt fails afterwards                               sealed
     sealed      at once: the commit needs no client and no aggregator      sealing
 
-A plain round whose version would expose an update admits clients as below min_updates, between its seals.
-
 journal/round-machine.md has the alternatives and the measurements.
 """
 
@@ -110,8 +108,6 @@ class SealFailed:
     has_durable_sums: bool = False
     uncounted_ids: Set[str] = frozenset()
     """Clients whose delivered update no selection can hold."""
-    is_exposing: bool = False
-    """The other updates reach min_updates, but their version would show one of them to an aggregator."""
 
 
 Event = (
@@ -197,7 +193,7 @@ class RoundMachine:
 
     def list_replaceable_ids(self, now: float) -> list[str]:
         """Return the members that have had their time and hold up the round, the inactive ones first."""
-        if self._count_updates() >= self._count_required_updates():
+        if self._count_updates() >= self._job.min_updates:
             return []
         delivered_ids, clients = self.progress.delivered_ids, self._clients
         absence_period_seconds = self._period_seconds
@@ -205,8 +201,7 @@ class RoundMachine:
             absence_period_seconds = clients.newest_period_seconds
 
         def is_replaceable(client_id: str) -> bool:
-            # The cohort of an exposing round may be full. The update of a replaced member still counts.
-            if client_id in delivered_ids and (client_id in self._uncounted_ids or not self._is_exposing):
+            if client_id in delivered_ids:
                 return client_id in self._uncounted_ids
             if client_id in self._clients.withdrawn_ids and (self.phase == "extended" or self.plan is None):
                 return True
@@ -214,10 +209,7 @@ class RoundMachine:
             seconds = absence_period_seconds if is_absent else self._period_seconds
             return now > self._timeouts.get_expiry_time(client_id, self._oldest_since, seconds)
 
-        return sorted(
-            filter(is_replaceable, self.client_ids),
-            key=lambda key: (key in self._clients.active_ids, self._is_exposing and key in delivered_ids),
-        )
+        return sorted(filter(is_replaceable, self.client_ids), key=lambda key: key in clients.active_ids)
 
     def has_waiting_replacements(self, ready_ids: Set[str], now: float) -> bool:
         """Return whether `ready_ids` would reach min_updates, but the first members have not timed out.
@@ -234,7 +226,7 @@ class RoundMachine:
 
     def count_missing_members(self, now: float) -> int:
         """Return how many further members it needs for min_updates, with a margin for their dropouts."""
-        required_count = math.ceil(MAX_SELECTION_FACTOR * self._count_required_updates())
+        required_count = math.ceil(MAX_SELECTION_FACTOR * self._job.min_updates)
         return required_count - self._count_viable_members(now)
 
     def handle_event(self, event: Event, now: float) -> None:
@@ -298,9 +290,6 @@ class RoundMachine:
 
     def decide_action(self, now: float) -> Action:
         """Make the transition that is due. Only the oldest open round is decided."""
-        if self._is_exposing and self.phase != "sealing" and self._count_updates() >= self._job.min_updates:
-            # Each seal advances the gathering of the updates at one aggregator.
-            return self._decide_shortage(now) if now < self._retry_at else self._start_seal(now)
         if self.phase == "sealing" or now < self._retry_at:
             return "wait"
         if self.phase == "sealed":
@@ -356,9 +345,7 @@ class RoundMachine:
         if self.progress.has_unknown_losses and self.phase == "collecting":
             # A distant aggregator answers a new leader later than the others, and may hold enough updates.
             is_due &= now >= self._oldest_since + compute_stall_timeout(self._period_seconds) / 2
-        if self._count_updates() >= min_updates:
-            self._reason = self._describe_seal()
-        elif self.phase == "extended" or is_due:
+        if self.phase == "extended" or is_due:
             self._wait("below_min_updates", f"it needs min_updates = {min_updates}, and admits other clients")
         else:
             self._wait_for_deadline(now)
@@ -373,7 +360,7 @@ class RoundMachine:
             return "wait"
         stall_timeout_seconds = compute_stall_timeout(self._period_seconds)
         self._next_refill_at = now + stall_timeout_seconds / 4
-        is_viable = self._count_viable_members(now) >= self._count_required_updates()
+        is_viable = self._count_viable_members(now) >= self._job.min_updates
         if is_viable and self._count_extensions(now) < _CONSTANT_EXTENSIONS:
             self._viable_at = now
         return "refill" if now >= self._viable_at + stall_timeout_seconds else "wait"
@@ -458,13 +445,6 @@ class RoundMachine:
     @property
     def _abandonment_seconds(self) -> float:
         return max(_ABANDONMENT_PERIODS * self._clients.newest_period_seconds, UNMEASURED_SECONDS)
-
-    @property
-    def _is_exposing(self) -> bool:
-        return self._failure is not None and self._failure.is_exposing
-
-    def _count_required_updates(self) -> int:
-        return max(self._job.min_updates, self._count_updates() + 1 if self._is_exposing else 0)
 
     def _count_viable_members(self, now: float) -> int:
         """Uploads in progress do not count, because that of a client which lost its network stays open."""
