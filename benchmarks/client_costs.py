@@ -17,8 +17,8 @@ from pathlib import Path
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masking.envelope import certify_envelope_key
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.client.compute.learner import TrainerLearner
@@ -97,7 +97,7 @@ async def measure_rounds(directory: Path, parameter_count: int, block_count: int
     )
     patch = encode_patch(old, new, "bfloat16", stripe_count=job.stripe_count)
     print(f"{job.stripe_count} trained stripes")
-    scheme = create_scheme(job, "0" * 64)
+    scheme = MaskedScheme(job, "0" * 64)
     with DiskStore(directory) as store, TrainerLearner(IdleTrainer(delta), store) as learner:
         download = Download(
             kind="patch",

@@ -1,4 +1,4 @@
-"""Single-core throughput and sizes of the codec, and a client's time and peak memory at full block size.
+"""Single-core throughput and sizes of patches, and a client's time and peak memory at full block size.
 
 Usage: python benchmarks/codec.py [--parameters N] [--client-parameters N]
 """
@@ -14,23 +14,15 @@ from pathlib import Path
 
 import numpy as np
 
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.floats import convert_to_float32, round_to_bits
-from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.grid import Grid, Segment, round_to_revision
 from fedlap.codec.patch import apply_patch, encode_patch, iterate_patch
-from fedlap.codec.update import SUPPORTED_BITS, UpdateHeader, UpdateValidator, encode_update
 from fedlap.codec.warm_up import compile_kernels
-from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
-from fedlap.protocol.layout import BlockLayout, ModelLayout
 
-BASE_DIGEST = "0" * 64
 DTYPE = "bfloat16"
 WEIGHT_DEVIATION = 0.02
-UPDATE_DEVIATION = 2.7e-4
 MEAN_DEVIATION = 1.15e-4
 QUANTUM = 2.0**-10
-FEED_SIZE_BYTES = 256 * 1024
 REPEAT_COUNT = 5
 
 
@@ -50,11 +42,6 @@ def create_revisions(count: int, grid: Grid, round_counts: Sequence[int]) -> lis
     return revisions
 
 
-def create_job(count: int) -> JobDescriptor:
-    layout = ModelLayout("synthetic", DTYPE, WEIGHT_DEVIATION, (BlockLayout("block", count, ()),) * 2)
-    return create_descriptor("benchmark", JobSpec(rounds=1, clients_per_round=2), layout)
-
-
 def report_rate(name: str, amount: float, unit: str, operation: Callable[[], object]) -> None:
     rates = []
     for _ in range(REPEAT_COUNT):
@@ -62,30 +49,6 @@ def report_rate(name: str, amount: float, unit: str, operation: Callable[[], obj
         operation()
         rates.append(amount / (time.thread_time() - start) / 1e9)
     print(f"{name:44} {np.median(rates):6.2f} G{unit}/s ({min(rates):.2f} to {max(rates):.2f})")
-
-
-def validate_payload(job: JobDescriptor, count: int, payload: bytearray) -> None:
-    validator = UpdateValidator(job, count, BASE_DIGEST, len(payload))
-    for offset in range(0, len(payload), FEED_SIZE_BYTES):
-        validator.feed(memoryview(payload)[offset : offset + FEED_SIZE_BYTES])
-    validator.finish()
-
-
-def measure_updates(count: int) -> None:
-    job = create_job(count)
-    fraction_bits = get_fraction_bits(job)
-    delta = draw_normal(count, UPDATE_DEVIATION, seed=3)
-    sums = np.zeros(count, np.int64)
-    for bits in SUPPORTED_BITS:
-        encode = partial(encode_update, delta, UpdateHeader(bits, count, BASE_DIGEST, 20, 20))
-        payloads = [encode(seed) for seed in range(16)]
-        print(f"{bits}-bit update: {8 * len(payloads[0]) / count:.3f} bits per parameter")
-        report_rate("  encode", count, " parameters", partial(encode, 0))
-        report_rate("  validate", len(payloads[0]), "B", partial(validate_payload, job, count, payloads[0]))
-        for update_count in (1, 4, 16):
-            fold = partial(fold_updates, sums, 0, payloads[:update_count], fraction_bits)
-            report_rate(f"  fold {update_count} per call", count * update_count, " parameters", fold)
-    report_rate("mean", count, " parameters", partial(compute_mean, sums, 1000, fraction_bits))
 
 
 def measure_patches(count: int) -> None:
@@ -124,9 +87,6 @@ def report_cost(name: str, operation: Callable[[], object]) -> None:
 
 def measure_client(count: int) -> None:
     print(f"client at {count} parameters; a block is {2 * count / 1e6:.0f} MB")
-    delta = draw_normal(count, UPDATE_DEVIATION, seed=3)
-    header = UpdateHeader(4, count, BASE_DIGEST, 20, 20)
-    report_cost("  encode and hash a 4-bit update", lambda: hash_update(encode_update(delta, header, 0)))
     grid = (Segment(0, count, QUANTUM),)
     old, new = create_revisions(count, grid, (1, 1))[1:]
     checksum = hashlib.sha256(new).digest()
@@ -155,7 +115,6 @@ def main() -> None:
     parser.add_argument("--client-parameters", type=int, default=100_000_000, help="0 skips this part")
     arguments = parser.parse_args()
     compile_kernels()
-    measure_updates(arguments.parameters)
     measure_patches(arguments.parameters)
     if arguments.client_parameters:
         measure_client(arguments.client_parameters)

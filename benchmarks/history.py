@@ -47,7 +47,7 @@ def create_job(job_id: str, round_count: int, store: BlobStore) -> tuple[JobDesc
     layout = ModelLayout(
         "history", "bfloat16", 0.02, (BlockLayout("block", 1024, (TensorLayout("weight", (1024,)),)),)
     )
-    spec = JobSpec(rounds=round_count, clients_per_round=2, overlap=False, secure_aggregation=False)
+    spec = JobSpec(rounds=round_count, clients_per_round=2, overlap=False)
     descriptor = create_descriptor(job_id, spec, layout)
     descriptor_digest, block_digest = (
         store.write_blob(encode_message(descriptor)),

@@ -14,7 +14,7 @@ COMMON_SETTINGS = f'model = "{DEFAULT_MODEL}"\nrounds = 300\nlocal_steps = 8\nma
 JOB_SETTINGS = {
     "main": "clients_per_round = 2000\nfleet_size = 20_000\nprivacy_epsilon = 8\n",
     "million": "clients_per_round = 6500\nfleet_size = 1_000_000\nprivacy_epsilon = 2\n",
-    "reference": "clients_per_round = 2000\nsecure_aggregation = false\noverlap = false\nupload_bits = 16\n"
+    "reference": "clients_per_round = 2000\nprivacy_epsilon = inf\noverlap = false\nupload_bits = 16\n"
     'revision_precision = "full"\nserver_learning_rate = 1\n',
 }
 _HELD_OUT_CHATS_PER_SERVICE = 5

@@ -40,7 +40,7 @@ def compare_with_goals(name, report, further_keys=()):
     if report["eval_loss_initial"] is None:
         maxima["privacy_epsilon"] = 8.0
     minima = GOALS.get(name, {}).get("min", {})
-    figures = [f"{key}={report[key]}" for key in ("shaping", "secure_aggregation")]
+    figures = [f"shaping={report['shaping']}"]
     for key in dict.fromkeys([*COMMON_KEYS, *maxima, *minima, *further_keys]):
         value = functools.reduce(dict.get, key.split("."), report)
         if value is None:

@@ -4,20 +4,25 @@ Usage: python benchmarks/spool.py [--parameters N] [--updates N] [--directory PA
 """
 
 import argparse
+import secrets
 import time
 from pathlib import Path
 
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from fedlap.aggregation.schemes.plain import PlainScheme
-from fedlap.aggregation.schemes.scheme import UpdateTerms
+from fedlap.aggregation.masking.envelope import certify_envelope_key
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.aggregator.upload.accumulator import create_segments
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload
-from fedlap.codec.update import UpdateHeader, encode_update
+from fedlap.codec.stripes import get_block_values
 from fedlap.codec.warm_up import compile_kernels
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout
+from fedlap.protocol.privacy import PrivacyPolicy
 
 BASE_DIGEST = "0" * 64
 RECEIVE_SIZE_BYTES = 2**20
@@ -25,7 +30,7 @@ REPEAT_COUNT = 5
 
 
 def measure_round(
-    scheme: PlainScheme, spool: Spool, payload: bytearray, count: int, sum_count: int
+    scheme: MaskedScheme, spool: Spool, payload: bytearray, count: int, sum_count: int
 ) -> np.ndarray:
     """Return the CPU milliseconds per update of the three steps."""
     digest, terms = hash_update(payload).digest, UpdateTerms(round=1, base_digest=BASE_DIGEST)
@@ -54,12 +59,16 @@ def main() -> None:
     arguments = parser.parse_args()
     compile_kernels()
     layout = ModelLayout("synthetic", "bfloat16", 0.02, (BlockLayout("block", arguments.parameters, ()),) * 2)
-    scheme = PlainScheme(create_descriptor("benchmark", JobSpec(rounds=1, clients_per_round=2), layout))
-    delta = np.random.default_rng(1).standard_normal(arguments.parameters, np.float32) * np.float32(2.7e-4)
-    payload = encode_update(delta, UpdateHeader(4, arguments.parameters, BASE_DIGEST, 20, 20), 0)
+    job = create_descriptor("benchmark", JobSpec(rounds=300, clients_per_round=2000), layout)
+    key = certify_envelope_key(Ed25519PrivateKey.generate(), job.job_id, "42" * 32)
+    job = add_masking(job, PrivacyPolicy(), key, enrolled_count=20_000)
+    scheme, terms = MaskedScheme(job, "0" * 64), UpdateTerms(round=1, base_digest=BASE_DIGEST)
+    delta = np.random.default_rng(1).standard_normal(get_block_values(job, 0).count, np.float32)
+    metadata = UpdateMetadata(terms=terms, width=job.stripe_count, step_count=20, weight=20)
+    payload = scheme.create_encoder(metadata, secrets.token_bytes(32)).encode_update(delta)
     spool = Spool(arguments.directory, 0)
     rounds = [
-        measure_round(scheme, spool, payload, arguments.updates, arguments.parameters)
+        measure_round(scheme, spool, payload, arguments.updates, scheme.count_sums(arguments.parameters))
         for _ in range(REPEAT_COUNT)
     ]
     print(f"CPU ms per update of {len(payload) / 1e6:.0f} MB, median (range)")

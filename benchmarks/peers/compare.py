@@ -34,7 +34,6 @@ class System:
 
 SYSTEMS = {
     "flower-plain": System("grpc", False, 8, (4, 16)),
-    "fedlap-plain": System(None, False, 32, (32, 256)),
     "flower-secagg": System("grpc", True, 8, (4, 16)),
     "fedlap-masked": System(None, True, 32, (32, 256)),
     "flower-secagg-superlink": System("superlink", True, 3, (3, 6)),
@@ -42,7 +41,7 @@ SYSTEMS = {
 PERIOD, BYTES, CPU = "round period / T", "MB per update", "server CPU seconds per added update"
 SECURE_GOALS = {PERIOD: 4.0, BYTES: 10.0, CPU: 10.0}
 GOALS = {
-    ("flower-plain", "fedlap-plain"): {PERIOD: 2.9, CPU: 8.0},
+    ("flower-plain", "fedlap-masked"): {PERIOD: 2.9, CPU: 8.0},
     ("flower-secagg", "fedlap-masked"): SECURE_GOALS,
     ("flower-secagg-superlink", "fedlap-masked"): SECURE_GOALS,
 }
@@ -110,7 +109,6 @@ def measure_system(options: argparse.Namespace, name: str, scenario_name: str, s
     system = SYSTEMS[name]
     overrides = [
         *([f"rounds={FLOWER_ROUNDS}"] if system.flower_api else []),
-        f"job.secure_aggregation={json.dumps(system.is_secure)}",
         f"fleet.population={size}",
         f"fleet.clients_per_round={size}",
     ]
@@ -118,7 +116,7 @@ def measure_system(options: argparse.Namespace, name: str, scenario_name: str, s
     directory = options.output_dir.absolute() / f"{scenario_name}-{name}-{size}"
     directory.mkdir(parents=True, exist_ok=True)
     if system.flower_api:
-        result = measure_flower(scenario, directory, options.flower_python.absolute(), system.flower_api)
+        result = measure_flower(scenario, directory, options.flower_python.absolute(), system)
     else:
         result = measure_fedlap(scenario, directory)
     print(

@@ -37,7 +37,9 @@ _COMMANDS = {
 _CLI_CONFIG = f'[superlink.benchmark]\naddress = "{_SERVER_ADDRESS}"\ninsecure = true\n'
 
 
-def run_flower(flower_python: Path, api: str, scenario: Scenario, output_directory: Path) -> None:
+def run_flower(
+    flower_python: Path, api: str, is_secure: bool, scenario: Scenario, output_directory: Path
+) -> None:
     fleet, parameter_count = scenario.fleet, scenario.model.block_parameters
     event_path, log_path = output_directory / "events.jsonl", output_directory / "flower.log"
     event_path.write_text("")
@@ -48,7 +50,7 @@ def run_flower(flower_python: Path, api: str, scenario: Scenario, output_directo
         "client_count": fleet.clients_per_round,
         "parameter_count": parameter_count,
         "train_seconds": fleet.train_seconds,
-        "is_secure": scenario.create_job_spec().secure_aggregation,
+        "is_secure": is_secure,
         "event_path": str(event_path),
     }
     environment = os.environ | {

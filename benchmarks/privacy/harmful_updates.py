@@ -20,7 +20,6 @@ from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     FIRST_VALUE_SUM,
     FIRST_VALUE_WORD,
-    HEADER_SIZE_BYTES,
     MEAN_SAMPLES_PER_SUM,
     MaskedHeader,
 )
@@ -35,7 +34,6 @@ SHAPES = ((17, 64), (65, 16))  # The last row of each is the bias.
 # A harmful masked update's RMS, over that at which the range check refuses about half.
 RMS_FACTORS = (0.65, 0.8, 0.9, 1.0, 1.3)
 SCHEMES = {
-    "plain": {"secure_aggregation": False},
     "no noise": {},
     "epsilon 8": {"privacy_epsilon": 8, "fleet_size": 10 * CLIENT_COUNT},
 }
@@ -70,8 +68,6 @@ def train_clients(blocks, block, generator):
 def encode_harmful_update(parties, number, direction, rms_factor, generator):
     job, masking = parties.job, parties.job.masking
     direction = direction / np.sqrt(np.mean(direction**2))
-    if masking is None:
-        return parties.encode_update(number, direction * 0.98 * job.max_update_rms, generator)
     payload = parties.encode_update(number, 0 * direction, generator)
     values = get_block_values(job, job.get_block(number)).arrange_for_upload(direction, job.stripe_count)
     # Without blinding, its allowance goes to the values.
@@ -90,9 +86,7 @@ def create_payload(parties, number, delta, attack, rms_factor, generator):
         direction = -delta if attack == "sign-flipped" else np.ones_like(delta)
         return encode_harmful_update(parties, number, direction, rms_factor, generator)
     payload = parties.encode_update(number, delta, generator)
-    if attack == "random bytes" and parties.job.masking is None:
-        payload[HEADER_SIZE_BYTES:] = generator.bytes(len(payload) - HEADER_SIZE_BYTES)
-    elif attack == "random bytes":
+    if attack == "random bytes":
         words = generator.integers(0, 2**32, BLINDING_WORD_COUNT + MaskedHeader.parse(payload).sum_count)
         words[BLINDING_WORD_COUNT:][:FIRST_VALUE_SUM] = 0
         return replace_words(parties, payload, words)
@@ -104,8 +98,6 @@ def is_accepted(parties, number, payload, generator):
         parties.validate_update(number, payload)
     except InvalidUpdateError:
         return False
-    if parties.job.masking is None:
-        return True
     query, mask_sample = run_range_check(payload, generator)
     return mask_sample.is_in_range(query, parties.job.masking)
 
@@ -146,7 +138,7 @@ def main() -> None:
     print("updates   attack       clients  RMS factor  final loss (min-max of the seeds)  refused")
     with ProcessPoolExecutor(len(SEEDS)) as executor:
         for scheme, (attack, count) in itertools.product(SCHEMES, cases):
-            has_factor = scheme != "plain" and attack in ("sign-flipped", "constant")
+            has_factor = attack in ("sign-flipped", "constant")
             for factor in RMS_FACTORS if has_factor else (math.nan,):
                 runs = [executor.submit(run_job, scheme, attack, count, factor, seed) for seed in SEEDS]
                 losses, refused_shares = np.array([run.result() for run in runs]).T

@@ -6,7 +6,6 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.evaluation.evaluation_sets import list_set_digests
 from fedlap.aggregation.masking.envelope import (
     certify_envelope_key,
@@ -15,6 +14,7 @@ from fedlap.aggregation.masking.envelope import (
     seal_envelope,
 )
 from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import (
     BLINDING_WORD_COUNT,
     HEADER_SIZE_BYTES,
@@ -37,8 +37,6 @@ _PRIVATE_KEY = "42" * 32
 
 
 def plan_masking(job):
-    if not job.spec.secure_aggregation:
-        return job
     key = certify_envelope_key(Ed25519PrivateKey.generate(), job.job_id, _PRIVATE_KEY)
     return add_masking(job, DEMO_POLICY, key)
 
@@ -78,7 +76,7 @@ def run_range_check(payload, generator):
 
 class Parties:
     def __init__(self, job):
-        self.job, self.scheme = job, create_scheme(job, _DIGEST)
+        self.job, self.scheme = job, MaskedScheme(job, _DIGEST)
 
     def encode_update(self, round_number, delta, generator, norm_factor=None):
         """The default `norm_factor` is the planned mean."""
@@ -87,7 +85,7 @@ class Parties:
             terms=UpdateTerms(round=round_number, base_digest=_DIGEST),
             width=self.scheme.widths[0],
             step_count=self.job.spec.local_steps,
-            weight=self.job.max_update_weight,
+            weight=1,
             norm_factor=round(FULL_NORM_FACTOR * mean_norm) if norm_factor is None else norm_factor,
         )
         encoder = self.scheme.create_encoder(metadata, generator.bytes(32))
@@ -112,12 +110,8 @@ class Parties:
             words, mask_words = np.zeros((2, sum_count), scheme.sum_dtype)
             scheme.fold_updates(words, 0, [payload])
             sums += copy_count * words
-            if job.masking is not None:
-                add_masks(mask_words, 0, [Mask(open_mask_seed(payload), sum_count, _DIGEST)])
-                mask_sums += copy_count * mask_words
-        if job.masking is None:
-            weight = sum(contribution.weight for contribution in contributions)
-            return scheme.finalise_mean(sums, weight)[: job.count_parameters(round_number)]
+            add_masks(mask_words, 0, [Mask(open_mask_seed(payload), sum_count, _DIGEST)])
+            mask_sums += copy_count * mask_words
         noise = generate_noise(job, job.spec.seed.to_bytes(32), round_number, 0, sum_count)
         mask_sums -= noise.astype(scheme.sum_dtype)
         return scheme.unmask_round(round_number, contributions, sums, mask_sums).mean

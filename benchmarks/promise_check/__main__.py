@@ -24,7 +24,6 @@ def run_locally(
     clients_per_round: int = 100,
     block_parameters: int = 20_001,
     overlap: bool = True,
-    secure_aggregation: bool = True,
     budget_period: bool = False,
     fault_seconds: float = 120.0,
     planned_stops: bool = False,
@@ -39,8 +38,7 @@ def run_locally(
     from fedlap.simulation.run_directory import RunDirectory
 
     run = RunDirectory(directory.absolute())
-    settings = {"overlap": overlap, "secure_aggregation": secure_aggregation}
-    settings["periods"] = ["2000-01"] if budget_period else []
+    settings = {"overlap": overlap, "periods": ["2000-01"] if budget_period else []}
     scenario = job.create_scenario(
         rounds, clients_per_round, coordinators, seed, block_parameters, **settings
     )

@@ -22,7 +22,7 @@ def check_differences(ledger: Ledger, baseline_blocks: Sequence[str]) -> Iterato
         "synthetic": -_SYNTHETIC_GAIN_PER_PASS * changed_share,
     }
     for update in ledger.updates.values():
-        if (difference := update.statistics.get("loss_difference")) is None:
+        if (difference := update.loss_difference) is None:
             continue
         if abs(difference - expected_differences[update.client_id.partition("-")[0]]) > _TOLERANCE:
             yield f"{update.client_id} compared other models than {ledger.job.job_id} names"

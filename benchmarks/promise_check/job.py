@@ -87,8 +87,7 @@ def create_scenario(
     **settings: object,
 ) -> Scenario:
     """A job has half of the policy's epsilon, which leaves the rest for one that continues it."""
-    if settings.get("secure_aggregation", True):
-        settings["privacy_epsilon"] = DEFAULT_EPSILON / 2
+    settings["privacy_epsilon"] = DEFAULT_EPSILON / 2
     return Scenario(
         seed=seed,
         rounds=round_count,

@@ -140,14 +140,14 @@ class Operator:
         if random.random() < _AFTER_JOB_SHARE:
             body["after_job_id"] = jobs[-1]["job_id"]
         (kind,) = random.choices(list(_SUBMISSION_WEIGHTS), list(_SUBMISSION_WEIGHTS.values()))
-        if spec["secure_aggregation"] and all(job["spec"]["kind"] == "training" for job in jobs):
+        if all(job["spec"]["kind"] == "training" for job in jobs):
             kind = "evaluation"  # Every run has one.
         if kind == "eligible":
             spec |= {"eligibility": {"half": random.randrange(2)}, "fleet_size": spec["fleet_size"] // 2}
         elif kind == "continuation":
             spec["privacy_epsilon"], body["model"] = None, None
             body["origin"] = {"job_id": origin["job_id"], "version": versions[0]}
-        elif kind == "evaluation" and spec["secure_aggregation"]:
+        elif kind == "evaluation":
             spec["baseline"], spec["candidate"] = (f"{origin['job_id']}@{version}" for version in versions)
             spec |= {"kind": "evaluation", "rounds": 1, "privacy_epsilon": _EVALUATION_EPSILON}
             body["model"] = None

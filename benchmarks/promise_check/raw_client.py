@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from benchmarks.promise_check.enrolment import BOOTSTRAP_FILE_NAME, LIFETIME_SECONDS, enrol_device
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload, record_errors
-from fedlap.aggregation import create_scheme
-from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.protocol.encoding import compute_digest, decode_message
@@ -30,7 +30,7 @@ from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from fedlap.transport.config import load_access_profile
 
-_BEHAVIOURS = ("plain", "duplicate", "two_payloads", "interrupt", "unread_reply", "delay", "invalid", "skip")
+_BEHAVIOURS = ("honest", "duplicate", "two_payloads", "interrupt", "unread_reply", "delay", "invalid", "skip")
 _EXTREME_SECONDS = (5e-324, 1e-9, 1e7)
 # A replaced client can rejoin the cohort between two requests, so a contradiction must repeat.
 _CONTRADICTION_COUNT = 3
@@ -39,7 +39,7 @@ _CONTRADICTION_COUNT = 3
 class _Task(NamedTuple):
     assignment: dict
     descriptor: JobDescriptor
-    scheme: AggregationScheme
+    scheme: MaskedScheme
 
 
 class RawClient:
@@ -159,7 +159,7 @@ class RawClient:
             status, body = self._download_path(f"/v1/blobs/{job['descriptor_digest']}")
             if status == 200:
                 self._descriptor = decode_message(body, JobDescriptor)
-                self._scheme = create_scheme(self._descriptor, job["descriptor_digest"])
+                self._scheme = MaskedScheme(self._descriptor, job["descriptor_digest"])
         for assignment in reply.get("assignments", ()):
             if self._descriptor and assignment["round"] not in self._rounds:
                 self._rounds.add(assignment["round"])
@@ -179,11 +179,11 @@ class RawClient:
             width=self._random.choice(scheme.widths),
             step_count=(step_count := job.spec.local_steps - self._random.randrange(2)),
             allowed_step_count=step_count,
-            weight=self._random.randint(1, job.max_update_weight),
+            weight=1,
             credential=credential,
             statistics=ClientStatistics(train_loss=1e308 if self._has_extreme_reports else 1.0),
         )
-        order = get_upload_order(job.count_parameters(number), job.masking and job.stripe_count)
+        order = get_upload_order(job.count_parameters(number), job.stripe_count)
         delta = np.random.default_rng().normal(0, SYNTHETIC_UPDATE_RMS, order.value_count).astype(np.float32)
         data = self._archive.encode_update(order, scheme, metadata, secrets.token_bytes(32), delta)
         payload = MemoryPayload(data, hash_update(data).digest)
@@ -191,12 +191,8 @@ class RawClient:
             self._requester.client_id, metadata, payload, self._archive.pop_encoding(payload)
         )
         if is_defective:
-            defect = self._random.choice(
-                misbehaviour.MASKED_DEFECTS if job.masking else misbehaviour.PLAIN_DEFECTS
-            )
-            defective = asyncio.run(
-                misbehaviour.create_defective_payload(payload, defect, job.masking is not None)
-            )
+            defect = self._random.choice(misbehaviour.DEFECTS)
+            defective = asyncio.run(misbehaviour.create_defective_payload(payload, defect))
             data = defective.prefix + data[len(defective.prefix) : defective.size_bytes]
             record = replace(record, digest=defective.digest, defect=defect)
         self._writer.flush_records(record)

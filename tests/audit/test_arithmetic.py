@@ -7,10 +7,8 @@ from msgspec.structs import replace
 
 from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_round_cost
 from fedlap.codec.floats import round_to_bits
-from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.master import create_first_master
 from fedlap.codec.stripes import TrainedValues
-from fedlap.codec.update import UpdateHeader, encode_update
 from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
@@ -21,22 +19,6 @@ from fedlap.simulation.audit.sampling import UploadOrder
 from fedlap.simulation.history import ManifestAccepted, ReplicaObserved
 from fedlap.simulation.history_files import History, HistoryWriter
 from tests.support.masking import MaskedJob
-
-
-@pytest.mark.parametrize("bits", [2, 4, 8, 16])
-@pytest.mark.parametrize("parameter_count", [1, 129, 65_536, 70_001])
-def test_sums_and_means_equal_the_codecs(bits, parameter_count):
-    delta = np.random.default_rng(0).normal(0, 1e-3, parameter_count).astype(np.float32)
-    payload = bytes(encode_update(delta, UpdateHeader(bits, parameter_count, "ab" * 32, 7, 3), seed=1))
-    expected_sums, sums = np.zeros((2, parameter_count), np.int64)
-    fold_updates(expected_sums, 0, [payload], fraction_bits=40)
-    for chunk, start in enumerate(range(0, parameter_count, arithmetic.CHUNK_PARAMETERS)):
-        data = arithmetic.slice_chunk(payload, bits, chunk)
-        arithmetic.add_chunk(sums[start : start + arithmetic.CHUNK_PARAMETERS], data, bits, 7, 40)
-
-    assert arithmetic.read_header(payload) == arithmetic.Header(bits, parameter_count, 3, 7, "ab" * 32)
-    np.testing.assert_array_equal(sums, expected_sums)
-    np.testing.assert_array_equal(arithmetic.compute_mean(sums, 11, 40), compute_mean(sums, 11, 40))
 
 
 @pytest.mark.parametrize("dtype", ["bfloat16", "float16"])

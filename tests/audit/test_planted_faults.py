@@ -1,11 +1,13 @@
 """The audit can fail: each test plants one bug in the real servers or client, and runs a job."""
 
 import asyncio
+import dataclasses
 
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.schemes.plain import PlainScheme
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregator.check_in.replies import describe_job
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.client import events
@@ -13,7 +15,6 @@ from fedlap.client.state.job import JobState
 from fedlap.client.state.operations import DeleteUpdate
 from fedlap.client.state.uploads import Upload
 from fedlap.client.upload.request import UploadRequest
-from fedlap.codec.update import UpdateValidator
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.manifest import Manifest, ManifestChain
@@ -25,8 +26,7 @@ from tests.support.cluster import wait_until
 from tests.support.fleet import audit_run, open_model_store, run_fleet
 from tests.support.trainer import create_tiny_model
 
-SPEC = JobSpec(rounds=3, clients_per_round=3, min_updates=3, local_steps=4, secure_aggregation=True)
-PLAIN_SPEC = replace(SPEC, secure_aggregation=False)
+SPEC = JobSpec(rounds=3, clients_per_round=3, min_updates=3, local_steps=4)
 BEHAVIOUR = Behaviour(train_seconds=0.1)
 
 
@@ -43,21 +43,40 @@ def assert_only_violation(directory, promise, text, replica_count=1):
 
 @pytest.mark.parametrize("parameter_count", [5000, 10_000_001])
 async def test_double_count_behind_a_correct_contributor_list(tmp_path, monkeypatch, parameter_count):
-    fold_updates = PlainScheme.fold_updates
+    fold_updates = MaskedScheme.fold_updates
 
     def fold_first_twice(scheme, sums, start, payloads, *arguments, **options):
-        fold_updates(scheme, sums, start, [payloads[0], *payloads], *arguments, **options)
+        """The check words stay right, or the leader would refuse the sums."""
+        fold_updates(scheme, sums, start, payloads, *arguments, **options)
+        leading_sums = sums[: max(FIRST_VALUE_SUM - start, 0)].copy()
+        fold_updates(scheme, sums, start, payloads[:1], *arguments, **options)
+        sums[: leading_sums.size] = leading_sums
 
-    monkeypatch.setattr(PlainScheme, "fold_updates", fold_first_twice)
-    async with start_job(tmp_path, replace(PLAIN_SPEC, rounds=1), parameter_count=parameter_count):
+    monkeypatch.setattr(MaskedScheme, "fold_updates", fold_first_twice)
+    async with start_job(tmp_path, replace(SPEC, rounds=1), parameter_count=parameter_count):
         pass
     assert_only_violation(tmp_path, "P2", "version 1 is not the sum of its contributors")
 
 
 async def test_update_with_a_wrong_base(tmp_path, monkeypatch):
-    monkeypatch.setattr(UpdateValidator, "_check_header", lambda validator, header: header)
-    monkeypatch.setattr(session, "PLAIN_DEFECTS", ["base"])
-    async with start_job(tmp_path, PLAIN_SPEC, replace(BEHAVIOUR, invalid_fraction=1.0)):
+    start_honest_round, create_validator = JobState._start_round, MaskedScheme.create_validator
+
+    def replace_base(terms):
+        return dataclasses.replace(terms, base_digest="0" * 64)
+
+    def start_round(job, snapshot, assignment, started_at):
+        training = start_honest_round(job, snapshot, assignment, started_at)
+        training.metadata = dataclasses.replace(
+            training.metadata, terms=replace_base(training.metadata.terms)
+        )
+        return training
+
+    def create_wrong_validator(scheme, terms, size_bytes):
+        return create_validator(scheme, replace_base(terms), size_bytes)
+
+    monkeypatch.setattr(JobState, "_start_round", start_round)
+    monkeypatch.setattr(MaskedScheme, "create_validator", create_wrong_validator)
+    async with start_job(tmp_path):
         pass
     assert any(item.promise == "P4" and "with a wrong base" in item.detail for item in audit_run(tmp_path))
 
@@ -154,7 +173,7 @@ async def test_stale_update_whose_answer_never_arrives(tmp_path, monkeypatch, is
     monkeypatch.setattr(UploadRequest, "send_body", delay_request)
     if is_planted:
         monkeypatch.setattr(Upload, "_settle_outcome", delete_update)
-    async with start_job(tmp_path, replace(PLAIN_SPEC, rounds=40, min_updates=2)) as run:
+    async with start_job(tmp_path, replace(SPEC, rounds=40, min_updates=2)) as run:
         await run.wait_for_install(4)
         await run.operator.control_job("fleet", "pause")
         request, phone_http, url = delayed_requests[0]

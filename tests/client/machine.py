@@ -15,24 +15,30 @@ from fedlap.protocol.device_messages import (
     UploadReply,
 )
 from fedlap.protocol.encoding import compute_digest, encode_message
-from fedlap.protocol.job import JobSpec, create_descriptor
-from fedlap.protocol.layout import BlockLayout, ModelLayout
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.manifest import Change, Manifest, ManifestChain
 from fedlap.protocol.privacy import Enrolment
+from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
 AGGREGATORS = tuple(AggregatorAddress(f"a{index}", f"https://a{index}", f"i{index}") for index in range(2))
 COORDINATOR_URLS = ("https://c0", "https://c1", "https://c2")
-PLAIN_ENROLMENT = Enrolment(allow_plain_updates=True)
+ENROLMENT = Enrolment(
+    min_sum_size=2, max_epsilon="inf", identity_keys=IDENTITY_KEYS, credential="secret credential"
+)
 PARAMETER_COUNT = 800_000
 BLOCK_COUNT = 4
+
+
+def create_job(job_id: str = "job", **settings: object) -> JobDescriptor:
+    """Return a job without noise that trains every stripe, so that its patches cover whole blocks."""
+    settings = {"rounds": 100, "clients_per_round": 2, "upload_bits": 16} | settings
+    return MaskedJob(PARAMETER_COUNT, job_id=job_id, block_count=BLOCK_COUNT, **settings).descriptor
 
 
 def create_chain(
     latest_version: int, patch_bits: float = 4.0, job_id: str = "job", descriptor=None, **settings: object
 ) -> ManifestChain:
-    layout = ModelLayout("test", "bfloat16", 0.02, (BlockLayout("layer", PARAMETER_COUNT, ()),) * BLOCK_COUNT)
-    spec = JobSpec(rounds=100, clients_per_round=2, secure_aggregation=False, **settings)
-    job = descriptor or create_descriptor(job_id, spec, layout)
+    job = descriptor or create_job(job_id, **settings)
     chain = ManifestChain(encode_message(job))
     blocks, change = [compute_digest(b"block %d" % block) for block in range(len(job.layout.blocks))], None
     for version in range(latest_version + 1):
@@ -67,7 +73,7 @@ class Driver:
     def __init__(self, chain: ManifestChain, installed_version: int = 0, **options) -> None:
         self.chain = chain
         """The job that the service announces."""
-        self.options = {"enrolment": PLAIN_ENROLMENT} | options
+        self.options = {"enrolment": ENROLMENT} | options
         self.manual_types = (ops.Sleep, ops.SendCheckIn, ops.SendUpdate, ops.TrainRound, ops.CollectRound)
         self.now, self.task_end_time = 0.0, float("inf")
         self.blobs = {chain.descriptor_digest, *chain.manifests[installed_version].blocks}

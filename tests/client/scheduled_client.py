@@ -6,7 +6,7 @@ import math
 import time
 from types import SimpleNamespace
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.executor import Executor
@@ -16,7 +16,7 @@ from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import StepTimes
 from fedlap.protocol.device_messages import Assignment
 from fedlap.protocol.job import JobSpec, create_descriptor
-from fedlap.protocol.privacy import PrivacyPolicy
+from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from tests.support.masking import MaskedJob
 from tests.support.trainer import UnmeasuredTrainer, create_tiny_model
 
@@ -58,8 +58,8 @@ class ResizingTrainer(CancellableTrainer):
 class ScheduledClient:
     def __init__(self, learner, store, job, block_digests):
         self.learner, self.store, self.job, self.block_digests = learner, store, job, block_digests
-        self._scheme = create_scheme(job, "0" * 64)
-        self.pacer = Pacer(job, self._scheme)
+        self._scheme = MaskedScheme(job, "0" * 64)
+        self.pacer = Pacer(job)
         self._executor = Executor(None, None, learner, None, lambda event: None, lambda event: None)
 
     async def train_round(self, **options):
@@ -108,7 +108,7 @@ async def load_client(directory, trainer, **settings):
             rounds=4, clients_per_round=2, fleet_size=10, **{"local_steps": LOCAL_STEPS} | settings
         )
         job = create_descriptor("job", spec, model.layout)
-        if spec.secure_aggregation:
-            job = add_masking(job, PrivacyPolicy(min_sum_size=2), MaskedJob().masking.envelope_key)
+        policy = DEMO_POLICY if spec.privacy_epsilon == "inf" else PrivacyPolicy(min_sum_size=2)
+        job = add_masking(job, policy, MaskedJob().masking.envelope_key)
         await learner.load_model(job, model.block_digests)
         yield ScheduledClient(learner, store, job, model.block_digests)

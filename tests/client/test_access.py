@@ -94,7 +94,7 @@ async def test_unchanged_profile_or_another_clients_token_ends_the_client(job: T
 
 @pytest.mark.parametrize("changes", [{"min_sum_size": 100}, {"identity_keys": ("ab" * 32,)}])
 async def test_running_client_follows_its_enrolment_file(job: TinyJob, changes) -> None:
-    await job.submit_job(rounds=10_000, secure_aggregation=True)
+    await job.submit_job(rounds=10_000)
     device, peer = job.create_devices()
     profile_path, enrolment_path = job.directory / "profile.toml", job.directory / "enrolment.toml"
     write_access_profile(profile_path, replace(device.profile, privacy=None))
@@ -161,7 +161,7 @@ async def test_second_refusal_of_a_credential_awaits_the_running_hook(tmp_path, 
 
 
 async def test_refused_credential_is_replaced_through_the_hook(job: TinyJob) -> None:
-    await job.submit_job(rounds=3, secure_aggregation=True)
+    await job.submit_job(rounds=3)
     device, peer = job.create_devices()
     expired_profile = create_access_profile(job.cluster.directory, "device", device.client_id, -86_400)
     profile = replace(device.profile, privacy=expired_profile.privacy)
@@ -172,7 +172,7 @@ async def test_refused_credential_is_replaced_through_the_hook(job: TinyJob) -> 
 
 
 async def test_hook_replaces_a_credential_that_was_refused_before_a_restart(job: TinyJob) -> None:
-    await job.submit_job(rounds=3, secure_aggregation=True)
+    await job.submit_job(rounds=3)
     device, peer = job.create_devices()
     expired_profile = create_access_profile(job.cluster.directory, "device", device.client_id, -86_400)
     arguments = replace(device.profile, privacy=expired_profile.privacy), device.directory
@@ -186,7 +186,7 @@ async def test_hook_replaces_a_credential_that_was_refused_before_a_restart(job:
 
 
 async def test_error_of_the_hook_does_not_end_a_client_whose_credential_has_expired(job: TinyJob) -> None:
-    await job.submit_job(rounds=3, secure_aggregation=True)
+    await job.submit_job(rounds=3)
     device, peer = job.create_devices()
     expired_profile = create_access_profile(job.cluster.directory, "device", device.client_id, -86_400)
 

@@ -143,7 +143,7 @@ def test_stored_job_that_the_policy_forbids_counts_only_once_it_is_announced() -
     driver.wake()
     driver.announce(3)
     driver.uninvite()
-    assert "plain updates" in str(driver.list_actions(ops.Exit)[0].error)
+    assert "not certified" in str(driver.list_actions(ops.Exit)[0].error)
 
 
 def test_job_that_a_restore_ended_at_a_lower_version_keeps_the_model() -> None:

@@ -6,22 +6,24 @@ import random
 import numpy as np
 import pytest
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.sizing.upload_margin import compute_planned_size
 from fedlap.client.compute.tensor_check import ModelCheck, compute_fingerprint
 from fedlap.client.state.catch_up import list_required_blobs, plan_catch_up
 from fedlap.client.state.pacing import Pacer, RateEstimator, StepProgress
 from fedlap.client.state.servers import ServerDirectory
-from fedlap.codec.update import compute_update_size
 from fedlap.protocol.device_messages import AggregatorAddress, CheckInReply, LinkRates, PaceReport
 from fedlap.protocol.errors import IntegrityError
-from tests.client.machine import BLOCK_COUNT, PARAMETER_COUNT, create_chain
+from tests.client.machine import BLOCK_COUNT, PARAMETER_COUNT, create_chain, create_job
 from tests.support.masking import MaskedJob
+
+SCHEME = MaskedScheme(create_job(), "")
+WIDE, NARROW = SCHEME.widths[0], SCHEME.widths[-1]
+WIDE_SIZE_BYTES = SCHEME.compute_update_size(PARAMETER_COUNT, WIDE)
 
 
 def create_pacer(**settings: object) -> Pacer:
-    chain = create_chain(0, **settings)
-    return Pacer(chain.descriptor, create_scheme(chain.descriptor, chain.descriptor_digest))
+    return Pacer(create_job(**settings))
 
 
 def run_steps(pacer: Pacer, step_times: list[float], stop_at: float = math.inf) -> StepProgress:
@@ -34,8 +36,8 @@ def run_steps(pacer: Pacer, step_times: list[float], stop_at: float = math.inf) 
 
 
 def measure_pacer(pacer: Pacer) -> Pacer:
-    """One step takes 1 s, and a 4-bit upload 10 s. The tests accept safety factors from 1.1 to about 1.4."""
-    pacer.upload_rate.add_sample(compute_update_size(PARAMETER_COUNT, 4), 10.0, is_whole_body=True)
+    """One step takes 1 s, and the widest upload 10 s. Safety factors are 1.1 to about 1.4."""
+    pacer.upload_rate.add_sample(WIDE_SIZE_BYTES, 10.0, is_whole_body=True)
     run_steps(pacer, [0.5, 1.5, 2.5])
     return pacer
 
@@ -57,12 +59,12 @@ def test_suspension_enters_the_pace_only_if_the_next_round_is_as_slow(suspended_
     assert paces[0] == 20 and paces[1] <= 120 and paces[2] >= 620
 
 
-@pytest.mark.parametrize(("stop_at", "expected_seconds"), [(math.inf, 3.0), (4.0, 20.0)])
-def test_round_is_scaled_to_local_steps_unless_it_exhausted_its_examples(stop_at, expected_seconds) -> None:
+@pytest.mark.parametrize("stop_at", [math.inf, 4.0])
+def test_round_is_scaled_to_local_steps_also_if_it_exhausted_its_examples(stop_at) -> None:
     progress = run_steps(pacer := create_pacer(), [0.0, 1.0, 2.0, 3.0], stop_at)
     pacer.record_round_end(1, progress, 3.0)
     run_steps(pacer, [0.0, 1.0, 2.0])
-    assert pacer.finished_pace.train_seconds == pacer.pace.train_seconds == expected_seconds
+    assert pacer.finished_pace.train_seconds == pacer.pace.train_seconds == 20.0
 
 
 def test_rate_ignores_fragments_and_one_disturbed_transfer() -> None:
@@ -77,17 +79,18 @@ def test_rate_ignores_fragments_and_one_disturbed_transfer() -> None:
     assert rate.bytes_per_second == 10**5
 
 
-def test_automatic_bits_fall_to_two_only_when_four_would_cost_steps() -> None:
+def test_width_falls_only_when_the_largest_would_cost_steps() -> None:
     pacer = measure_pacer(create_pacer())
     assert pacer.pace.train_seconds == pytest.approx(20.5)
-    assert [pacer.choose_width(0, seconds, None) for seconds in (math.inf, 15.0, 10.9, -1.0)] == [4, 4, 2, 2]
-    assert [pacer.can_fit_step(0, seconds) for seconds in (9.0, 6.5)] == [True, False]
+    widths = [pacer.choose_width(0, seconds, None) for seconds in (math.inf, 15.0, 10.9, -1.0)]
+    assert WIDE == widths[0] == widths[1] > widths[2] > widths[3] == NARROW
+    assert [pacer.can_fit_step(0, seconds) for seconds in (5.5, 3.5)] == [True, False]
 
 
 def test_late_masked_update_drops_only_stripes_that_would_delay_it_noticeably() -> None:
     job, widths = MaskedJob(), []
     for upload_seconds in (0.01, 1.0, 100.0):
-        pacer = Pacer(job.descriptor, job.scheme)
+        pacer = Pacer(job.descriptor)
         size_bytes = compute_planned_size(job.scheme, job.parameter_count, job.scheme.widths[0])
         pacer.upload_rate.add_sample(size_bytes, upload_seconds, is_whole_body=True)
         run_steps(pacer, [0.0, 1.0, 2.0])
@@ -98,9 +101,9 @@ def test_late_masked_update_drops_only_stripes_that_would_delay_it_noticeably() 
 
 def test_a_slow_processor_reserves_the_time_for_the_width_that_the_round_hides() -> None:
     pacer = measure_pacer(create_pacer())
-    wide, narrow = (100.0 - pacer.compute_stop_time(0, 100.0, seconds) for seconds in (15.0, 10.0))
+    wide, narrow = (100.0 - pacer.compute_stop_time(0, 100.0, seconds) for seconds in (15.0, 4.0))
     wide += 0.6  # A step starts only if it ends this jitter allowance before the stop time.
-    assert (pacer.choose_width(0, wide, 15.0), pacer.choose_width(0, narrow, 10.0)) == (4, 2)
+    assert (pacer.choose_width(0, wide, 15.0), pacer.choose_width(0, narrow, 4.0)) == (WIDE, NARROW)
 
 
 def test_the_delay_of_a_schedule_lowers_the_width_instead_of_costing_steps() -> None:
@@ -133,7 +136,7 @@ def test_one_measured_encoding_is_reserved_in_the_next_round() -> None:
 def test_an_upload_ends_before_the_next_one_starts() -> None:
     pacer = measure_pacer(create_pacer())
     pacer.pace = PaceReport(1, 8.0)
-    assert [pacer.choose_width(0, 100.0, seconds) for seconds in (15.0, 10.0)] == [4, 2]
+    assert [pacer.choose_width(0, 100.0, seconds) for seconds in (15.0, 10.0)] == [WIDE, SCHEME.widths[3]]
 
 
 def test_small_patches_add_up_to_a_download_rate() -> None:
@@ -145,19 +148,13 @@ def test_small_patches_add_up_to_a_download_rate() -> None:
     assert rates == [None, None, pytest.approx(100_000)]
 
 
-def test_fixed_bits_cost_steps() -> None:
-    pacer = measure_pacer(create_pacer(upload_bits=4))
-    assert [pacer.can_fit_step(0, seconds) for seconds in (15.0, 11.9)] == [True, False]
-    assert pacer.choose_width(0, 1.0, None) == 4
-
-
 def test_unmeasured_uplink_is_half_of_the_downlink() -> None:
     pacer = create_pacer()
-    assert pacer.choose_width(0, 0.01, None) == 4
-    pacer.download_rate.add_sample(compute_update_size(PARAMETER_COUNT, 4), 5.0, is_whole_body=True)
-    assert [pacer.choose_width(0, seconds, None) for seconds in (15.0, 10.9)] == [4, 2]
+    assert pacer.choose_width(0, 0.01, None) == WIDE
+    pacer.download_rate.add_sample(WIDE_SIZE_BYTES, 5.0, is_whole_body=True)
+    assert [pacer.choose_width(0, seconds, None) for seconds in (15.0, 10.9)] == [WIDE, SCHEME.widths[2]]
     pacer.fleet_rates = LinkRates(1e6, 4e6)
-    assert pacer.choose_width(0, 15.0, None) == 2
+    assert pacer.choose_width(0, 15.0, None) == SCHEME.widths[4]
 
 
 @pytest.mark.parametrize(
@@ -238,7 +235,7 @@ def test_model_check_reports_a_block_whose_read_finds_corruption() -> None:
 
 def test_slow_processor_keeps_no_jitter_allowance_before_a_width_that_can_shrink() -> None:
     job = MaskedJob()
-    pacer, widths = Pacer(job.descriptor, job.scheme), job.scheme.widths
+    pacer, widths = Pacer(job.descriptor), job.scheme.widths
     pacer.upload_rate.add_sample(job.scheme.compute_update_size(70_000, widths[0]), 10.0, True)
     stop_times = [pacer.compute_stop_time(0, 100.0, seconds) for seconds in (20.0, None)]
     pacer.record_round_end(1, StepProgress(20, 0.0, 1.0, 20.0), 20.0)

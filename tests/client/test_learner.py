@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import RoundPlan
@@ -16,10 +16,10 @@ from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import RoundResult
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.protocol.errors import IntegrityError
-from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype
 from tests.support.masking import MaskedJob
-from tests.support.trainer import TinyTrainer, create_tiny_model
+from tests.support.trainer import TinyTrainer, create_noiseless_job, create_tiny_model
 
 PARAMETER_COUNT = 2**20 + 150_001
 
@@ -39,7 +39,7 @@ async def train_fixed_round(directory: Path, job: JobDescriptor, delta, is_train
         old_bits = trainer.blocks[1].copy()
         terms = UpdateTerms(round=1, base_digest="0" * 64)
         metadata = UpdateMetadata(terms=terms, width=4, step_count=0, weight=0)
-        scheme = create_scheme(job, "0" * 64)
+        scheme = MaskedScheme(job, "0" * 64)
         result = await learner.train_round(
             RoundPlan(1, 1, 0, "0" * 64, 0, 2, lambda count: count < 2, scheme, metadata)
         )
@@ -55,7 +55,7 @@ async def test_provisional_block_is_the_scaled_finite_change(
     delta = np.random.default_rng(0).normal(0, 0.01, PARAMETER_COUNT).astype(np.float32)
     delta[0] = first_value
     layout = msgspec.structs.replace(MaskedJob(PARAMETER_COUNT).descriptor.layout, dtype=dtype)
-    job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2, server_learning_rate=0.5), layout)
+    job = create_noiseless_job(layout, server_learning_rate=0.5, update_rms=0.1)
     result, expected, bits = await train_fixed_round(tmp_path, job, delta)
     assert (result.step_count, result.is_finite) == (2, math.isfinite(first_value))
     if result.is_finite:
@@ -83,15 +83,13 @@ async def test_no_rate_moves_the_provisional_block_further_than_the_clipped_upda
     assert np.allclose(change[indices], delta[indices] / max(relative_rms, 1), rtol=0.02, atol=0.05 * max_rms)
 
 
-@pytest.mark.parametrize(("is_masked", "is_trained_only"), [(False, False), (True, False), (True, True)])
+@pytest.mark.parametrize("is_trained_only", [False, True])
 async def test_update_is_unaffected_by_a_trainer_that_reuses_its_array(
-    tmp_path: Path, is_masked: bool, is_trained_only: bool
+    tmp_path: Path, is_trained_only: bool
 ) -> None:
     masked = MaskedJob(PARAMETER_COUNT)
-    plain = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), masked.descriptor.layout)
     delta = np.full(masked.trained.count if is_trained_only else PARAMETER_COUNT, 0.001, np.float32)
-    job = masked.descriptor if is_masked else plain
-    result, _, _ = await train_fixed_round(tmp_path, job, delta, is_trained_only)
+    result, _, _ = await train_fixed_round(tmp_path, masked.descriptor, delta, is_trained_only)
 
     delta[:] = 1  # The next round's working copy.
 
@@ -102,13 +100,11 @@ async def test_held_out_loss_is_that_of_the_version_and_the_provisional_block_st
     trainer = TinyTrainer()
     with DiskStore(tmp_path) as store, TrainerLearner(trainer, store) as learner:
         model = create_tiny_model(store.blobs, 2, 1000)
-        job = create_descriptor(
-            "job", JobSpec(rounds=2, clients_per_round=2, learning_rate=0.003), model.layout
-        )
+        job = create_noiseless_job(model.layout, learning_rate=0.003)
         await learner.load_model(job, model.block_digests)
         expected_loss = trainer.evaluate_held_out()
         metadata = UpdateMetadata(terms=UpdateTerms(round=1, base_digest=""), width=4, step_count=0, weight=0)
-        plan = RoundPlan(1, 1, 0, "", 0, 2, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
+        plan = RoundPlan(1, 1, 0, "", 0, 2, lambda count: count < 2, MaskedScheme(job, "0" * 64), metadata)
         await learner.train_round(plan)
         provisional_loss = trainer.evaluate_held_out()
         evaluation = dataclasses.replace(plan, block=0, should_continue=lambda _: False, reference_blocks={})
@@ -131,10 +127,10 @@ async def test_numpy_scalars_of_a_trainer_become_python_numbers(tmp_path: Path) 
 
     with DiskStore(tmp_path) as store, TrainerLearner(NumpyTrainer(), store) as learner:
         model = create_tiny_model(store.blobs, 2, 1000)
-        job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), model.layout)
+        job = create_noiseless_job(model.layout)
         counts = await learner.load_model(job, model.block_digests), await learner.count_examples()
         metadata = UpdateMetadata(terms=UpdateTerms(round=1, base_digest=""), width=4, step_count=0, weight=0)
-        plan = RoundPlan(1, 1, 0, "", 0, 2, lambda count: count < 2, create_scheme(job, "0" * 64), metadata)
+        plan = RoundPlan(1, 1, 0, "", 0, 2, lambda count: count < 2, MaskedScheme(job, "0" * 64), metadata)
         result = await learner.train_round(plan)
     assert list(map(type, (*counts, result.weight, result.train_loss))) == [int, int, int, float]
 
@@ -148,6 +144,6 @@ async def test_asset_that_changes_after_its_verification_fails_the_load(tmp_path
 
     with DiskStore(tmp_path) as store, TrainerLearner(LateTrainer(), store) as learner:
         model = create_tiny_model(store.blobs, 2, 1000)
-        job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), model.layout)
+        job = create_noiseless_job(model.layout)
         with pytest.raises(IntegrityError, match="does not match its digest"):
             await learner.load_model(job, model.block_digests)

@@ -180,7 +180,7 @@ def test_deferred_block_is_downloaded_when_no_next_version_comes_first(ending: d
 
 
 @pytest.mark.parametrize(("is_finite", "expected_loss"), [(True, 2.0), (False, float("inf"))])
-def test_a_plain_round_reports_its_loss_or_divergence_in_its_update(is_finite, expected_loss) -> None:
+def test_a_round_reports_its_loss_or_divergence_in_its_update(is_finite, expected_loss) -> None:
     driver = start_measured_client()
     driver.announce(4, {5: None, 6: None})
     driver.train_round(is_finite=is_finite)

@@ -11,9 +11,8 @@ from fedlap.client.state import operations as ops
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.evaluation import get_measured_evaluation
-from fedlap.protocol.job import JobSpec, create_descriptor
 from tests.client.machine import Driver, create_chain
-from tests.support.trainer import TinyTrainer, create_tiny_model
+from tests.support.trainer import TinyTrainer, create_noiseless_job, create_tiny_model
 
 CHAIN = create_chain(60)
 EVALUATIONS = list(filter(None, (get_measured_evaluation(CHAIN.descriptor, n) for n in range(40, 60))))
@@ -112,7 +111,7 @@ def loaded(tmp_path):
     with DiskStore(tmp_path) as store:
         model, trainer = create_tiny_model(store.blobs, 2, 1000), TinyTrainer()
         blocks = TrainerBlocks(trainer, store)
-        job = create_descriptor("job", JobSpec(rounds=2, clients_per_round=2), model.layout)
+        job = create_noiseless_job(model.layout)
         blocks.load_model(job, model.block_digests)
         yield trainer, blocks, store, blocks.open_revision(0, store.add_blob([bytes(2000)]))
 

@@ -17,13 +17,10 @@ from fedlap.client.state import operations as ops
 from fedlap.client.state.pacing import StepProgress
 from fedlap.client.state.privacy import PrivacyAccount
 from fedlap.protocol.device_messages import RecordPosition, UploadReply
-from fedlap.protocol.privacy import BudgetReport, Enrolment, PrivacyPolicy
-from tests.client.machine import AGGREGATORS, Driver, create_chain
+from fedlap.protocol.privacy import BudgetReport, PrivacyPolicy
+from tests.client.machine import AGGREGATORS, ENROLMENT, Driver, create_chain, create_job
 from tests.support.masking import IDENTITY_KEYS, MaskedJob
 
-ENROLMENT = Enrolment(
-    min_sum_size=2, max_epsilon="inf", identity_keys=IDENTITY_KEYS, credential="secret credential"
-)
 RESULT = {"step_count": 20, "weight": 20, "train_loss": 2.0, "is_finite": True, "work": WorkShares(1, 1, 1)}
 FULL_PROGRESS = StepProgress(20, 0.0, 1.0, 20.0)
 _TERMS = itertools.count(1)
@@ -76,7 +73,7 @@ def compute_cost(driver: Driver) -> float:
 @pytest.mark.parametrize(
     ("is_masked", "enrolment", "expected_text"),
     [
-        (False, ENROLMENT, "does not allow plain updates"),
+        (False, ENROLMENT, "plain"),
         (False, None, "no [privacy] table"),
         (True, msgspec.structs.replace(ENROLMENT, min_sum_size=100), "minimum sum size"),
         (True, msgspec.structs.replace(ENROLMENT, min_noise=50.0), "noise multiplier"),
@@ -86,7 +83,8 @@ def compute_cost(driver: Driver) -> float:
 )
 def test_weaker_job_is_refused_before_any_work(is_masked, enrolment, expected_text) -> None:
     driver = Driver(create_chain(0, job_id="earlier"), enrolment=enrolment).start()
-    driver.chain = create_masked_chain() if is_masked else create_chain(3)
+    unmasked_job = msgspec.structs.replace(create_job(), masking=None)
+    driver.chain = create_masked_chain() if is_masked else create_chain(3, descriptor=unmasked_job)
     driver.announce(3, {4: None})
     request = driver.get_running(ops.SendCheckIn).request
     expected_reason = "policy" if enrolment else "no_credential"
@@ -143,7 +141,7 @@ def test_lower_total_limit_stops_a_round_that_it_cannot_pay_for():
     assert "max_total_epsilon" in get_request(driver).refusal.message
 
 
-def test_plain_update_of_an_earlier_job_is_not_sent_to_a_masked_job_with_the_same_id() -> None:
+def test_update_of_an_earlier_job_is_not_sent_to_a_job_with_the_same_id() -> None:
     driver = Driver(create_chain(0)).start()
     driver.announce(0, {1: None})
     driver.train_round()

@@ -145,16 +145,14 @@ async def test_failure_case_11_stale_update_forces_a_full_resync_before_two_more
 
 
 async def test_invalid_update_forces_verification_and_is_trained_again(job: TinyJob) -> None:
-    class ExplodingTrainer(TinyTrainer):
-        factors = iter([1000.0])
+    def corrupt_first_update(update: PendingUpdate) -> PendingUpdate:
+        device.transform_update = lambda update: update
+        data = bytes(update.payload.size_bytes)
+        return dataclasses.replace(update, payload=MemoryPayload(data, hash_update(data).digest))
 
-        def finish_round(self) -> RoundResult:
-            result = super().finish_round()
-            return dataclasses.replace(result, delta=result.delta * next(self.factors, 1.0))
-
-    await job.submit_job(rounds=3, secure_aggregation=False)  # A masked update would be clipped.
+    await job.submit_job(rounds=3)
     device, peer = job.create_devices()
-    device.trainer = ExplodingTrainer()
+    device.transform_update = corrupt_first_update
     async with run_devices(device, peer):
         await job.verify_completion(device, peer)
     assert [event.reason for event in list_resyncs(device.events)] == ["invalid"]

@@ -19,7 +19,6 @@ from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.compute.round_output import RoundOutput
 from fedlap.client.store.disk_store import DiskStore
 from fedlap.client.trainer import RoundResult
-from fedlap.codec.update import UpdateHeader, encode_update
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
@@ -214,7 +213,7 @@ async def test_model_is_unloaded_before_the_next_job_is_downloaded(job: TinyJob)
     assert next(steps) == "unloaded"
 
 
-async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJob) -> None:
+async def test_failure_case_15_example_counts_never_change_a_weight(job: TinyJob) -> None:
     class MiscountingTrainer(TinyTrainer):
         def __init__(self, claimed_count: int) -> None:
             super().__init__()
@@ -223,7 +222,7 @@ async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJo
         def finish_round(self) -> RoundResult:
             return RoundResult(super().finish_round().delta, self._claimed_count)
 
-    await job.submit_job(rounds=2, clients_per_round=3, min_updates=2, secure_aggregation=False)
+    await job.submit_job(rounds=2, clients_per_round=3, min_updates=2)
     empty, negative, huge, valid = job.create_devices(4)
     empty.trainer = TinyTrainer(example_count=0)
     negative.trainer, huge.trainer = MiscountingTrainer(-5), MiscountingTrainer(10**18)
@@ -237,7 +236,7 @@ async def test_failure_case_15_example_counts_never_outweigh_the_cap(job: TinyJo
             await job.verify_completion(huge, valid)
     contributions = await job.get_contributions(1)
     assert contributions.keys() == {huge.client_id, valid.client_id}
-    assert contributions[huge.client_id].weight == 3
+    assert contributions[huge.client_id].weight == contributions[valid.client_id].weight == 1
     assert empty.list_events(events.TrainingStarted) == []
     assert np.isfinite(valid.trainer.evaluate_held_out())
 
@@ -287,19 +286,15 @@ async def test_load_error_and_policy_refusal_reach_the_job_status(job: TinyJob) 
         await wait_until(has_both_causes)
 
 
-async def test_learner_that_ignores_the_scheme_sends_nothing_in_a_masked_job(
-    job: TinyJob, monkeypatch
-) -> None:
-    async def encode_plain_update(result, metadata) -> MemoryPayload:
-        data = encode_update(
-            result.delta, UpdateHeader(4, result.delta.size, result.plan.base_digest, 1, 1), 0
-        )
+async def test_learner_that_ignores_the_scheme_sends_nothing(job: TinyJob, monkeypatch) -> None:
+    async def encode_unmasked_update(result, metadata) -> MemoryPayload:
+        data = result.delta.tobytes()
         return MemoryPayload(data, hash_update(data).digest)
 
-    monkeypatch.setattr(RoundOutput, "encode_update", encode_plain_update)
+    monkeypatch.setattr(RoundOutput, "encode_update", encode_unmasked_update)
     await job.submit_job(rounds=1)
     devices = job.create_devices()
-    with pytest.raises(InvalidInputError, match="masked update of format 5"):
+    with pytest.raises(InvalidInputError, match="not that of a"):
         async with run_devices(*devices):
             await job.verify_completion(*devices)
     assert not any(device.list_events(events.UploadStarted) for device in devices)

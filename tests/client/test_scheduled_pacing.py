@@ -57,15 +57,13 @@ async def test_deadline_shortens_a_round_or_extends_it_by_a_quarter(
     assert client.pacer.pace.train_seconds == 20
 
 
-@pytest.mark.parametrize("secure_aggregation", [False, True])
+@pytest.mark.parametrize("epsilon", ["inf", None])
 @pytest.mark.parametrize(("step_seconds", "step_count"), [(0.1, 20), (12.0, 15)])
 @pytest.mark.parametrize("is_measured", [False, True])
 @use_virtual_clock
-async def test_round_seconds_holds_on_every_device(
-    tmp_path, secure_aggregation, step_seconds, step_count, is_measured
-):
+async def test_round_seconds_holds_on_every_device(tmp_path, epsilon, step_seconds, step_count, is_measured):
     trainer = MeasuredTrainer(step_seconds, step_seconds) if is_measured else UnmeasuredTrainer()
-    settings = {"local_steps": 20, "round_seconds": 180, "secure_aggregation": secure_aggregation}
+    settings = {"local_steps": 20, "round_seconds": 180, "privacy_epsilon": epsilon}
     async with load_client(tmp_path, trainer, **settings) as client:
         trainer.step_seconds = step_seconds
         rounds = await client.train_rounds(3)
@@ -78,7 +76,7 @@ async def test_round_seconds_holds_on_every_device(
 @use_virtual_clock
 async def test_error_of_a_trainer_is_raised_under_round_seconds_without_a_guarantee(tmp_path):
     async with load_client(
-        tmp_path, trainer := MeasuredTrainer(), round_seconds=9, secure_aggregation=False
+        tmp_path, trainer := MeasuredTrainer(), round_seconds=9, privacy_epsilon="inf"
     ) as client:
         trainer.train_step = lambda: 1 / 0
         with pytest.raises(ZeroDivisionError):

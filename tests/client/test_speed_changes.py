@@ -38,7 +38,7 @@ KEEPS_FIRST_PACE = pytest.mark.xfail(
 UNDETECTED_SUSPENSION = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a trainer's load can imitate a suspension below 1.25 s"
 )
-PLAIN_SETTINGS = {"round_seconds": 1, "secure_aggregation": False}
+NOISELESS_SETTINGS = {"round_seconds": 1, "privacy_epsilon": "inf"}
 
 
 @PAYS_IN_FULL
@@ -61,7 +61,7 @@ async def test_round_that_a_slowdown_empties_is_skipped(tmp_path, trainer_type, 
 @use_virtual_clock
 async def test_only_a_large_change_of_speed_changes_the_schedule(tmp_path, speed_factor, is_followed):
     """The longest step exceeds round_seconds, and so decides the length of a round."""
-    async with load_client(tmp_path, trainer := MeasuredTrainer(50.0, 50.0), **PLAIN_SETTINGS) as client:
+    async with load_client(tmp_path, trainer := MeasuredTrainer(50.0, 50.0), **NOISELESS_SETTINGS) as client:
         trainer.times = StepTimes(50 * speed_factor, 50 * speed_factor)
         first, second = [await client.train_round() for _ in range(2)]
 
@@ -83,7 +83,7 @@ async def test_private_schedule_ignores_a_measurement_that_the_trainer_still_mak
 
 @use_virtual_clock
 async def test_schedule_follows_a_slowdown_of_only_the_longest_step(tmp_path):
-    async with load_client(tmp_path, trainer := MeasuredTrainer(0.01, 1.0), **PLAIN_SETTINGS) as client:
+    async with load_client(tmp_path, trainer := MeasuredTrainer(0.01, 1.0), **NOISELESS_SETTINGS) as client:
         trainer.times = StepTimes(0.01, 1.9)
 
         assert (await client.train_rounds(4))[-1].seconds > 1.5 * 1.9
@@ -131,7 +131,7 @@ async def test_suspension_during_the_timed_garbage_collection_lengthens_no_unloa
 @use_virtual_clock
 async def test_slowdown_is_followed_although_no_deadline_leaves_time_for_the_probe(tmp_path):
     async with load_client(
-        tmp_path, trainer := MeasuredTrainer(0.01, 0.4, probe_seconds=2.0), **PLAIN_SETTINGS
+        tmp_path, trainer := MeasuredTrainer(0.01, 0.4, probe_seconds=2.0), **NOISELESS_SETTINGS
     ) as client:
         assert all(item.step_count for item in await client.train_rounds(100, stop_seconds=1.5))
         trainer.times = StepTimes(0.01, 4.0)
@@ -140,7 +140,7 @@ async def test_slowdown_is_followed_although_no_deadline_leaves_time_for_the_pro
         assert not client.pacer.can_fit_step(0, 5.0)
 
 
-@pytest.mark.parametrize("settings", [PLAIN_SETTINGS, pytest.param({}, marks=KEEPS_FIRST_PACE)], ids=str)
+@pytest.mark.parametrize("settings", [NOISELESS_SETTINGS, pytest.param({}, marks=KEEPS_FIRST_PACE)], ids=str)
 @pytest.mark.parametrize("trainer_type", [MeasuredTrainer, CancellableTrainer])
 @use_virtual_clock
 async def test_second_attempt_after_a_slowdown_has_ended_is_in_time(tmp_path, trainer_type, settings):
@@ -263,7 +263,7 @@ async def test_round_is_skipped_if_over_half_of_it_is_suspended_whatever_the_tra
     ("settings", "suspension_seconds"),
     [
         pytest.param({}, 1.3, id="private"),
-        pytest.param({"round_seconds": 2, "secure_aggregation": False}, 1.3, id="plain"),
+        pytest.param({"round_seconds": 2, "privacy_epsilon": "inf"}, 1.3, id="noiseless"),
         pytest.param({}, 0.9, id="short", marks=UNDETECTED_SUSPENSION),
     ],
 )
@@ -329,9 +329,9 @@ async def test_private_schedule_follows_a_slowdown_after_two_rounds(tmp_path, tr
 
 @pytest.mark.parametrize("cause", ["suspension", "slowdown", "long_probe"])
 @use_virtual_clock
-async def test_plain_job_skips_a_round_without_time_for_a_step(tmp_path, cause):
+async def test_job_without_noise_skips_a_round_without_time_for_a_step(tmp_path, cause):
     loop, trainer = asyncio.get_running_loop(), MeasuredTrainer()
-    async with load_client(tmp_path, trainer, round_seconds=2, secure_aggregation=False) as client:
+    async with load_client(tmp_path, trainer, round_seconds=2, privacy_epsilon="inf") as client:
         assert (await client.train_round()).step_count == LOCAL_STEPS
         if cause == "suspension":
             loop.call_later(0.01, loop.advance_clock, 30.0)

@@ -82,7 +82,7 @@ def finish_second_job_after_the_first(**fields):
 
 
 def test_client_installs_the_final_version_of_a_job_that_ended_during_an_evaluation(monkeypatch):
-    # The driver's jobs are plain, and a policy admits only masked evaluations.
+    # The driver's jobs have 100 rounds, and a policy admits only evaluations of one.
     monkeypatch.setattr("fedlap.client.state.privacy.find_policy_violation", lambda *arguments: None)
     blocks = create_chain(0).manifests[0].blocks
     comparison = Comparison(baseline="job@0", candidate="job@0", baseline_blocks=blocks, stripe_count=1)

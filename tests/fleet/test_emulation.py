@@ -6,9 +6,7 @@ import random
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masking.masked_format import MaskedHeader
 from fedlap.aggregation.masking.range_check import sample_mask
 from fedlap.aggregation.schemes.update_hash import hash_update
@@ -17,12 +15,7 @@ from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.simulation.fleet.memory_store import MemoryStore
-from fedlap.simulation.fleet.misbehaviour import (
-    MASKED_DEFECTS,
-    PLAIN_DEFECTS,
-    create_defective_payload,
-    iterate_payload,
-)
+from fedlap.simulation.fleet.misbehaviour import DEFECTS, create_defective_payload, iterate_payload
 from fedlap.simulation.fleet.shared_blobs import SharedBlobs
 from fedlap.simulation.fleet.spec import Behaviour
 from fedlap.simulation.fleet.updates import SyntheticPayload, UpdateRecipe
@@ -39,12 +32,9 @@ def create_recipe(client_id="phone-0", round_number=1, step_share=1.0, word_coun
     return UpdateRecipe(1, client_id, round_number, word_count, step_share)
 
 
-def create_payload(job, is_masked, is_stored=True, width=None):
-    descriptor = job.descriptor if is_masked else replace(job.descriptor, masking=None)
-    scheme, trained = create_scheme(descriptor, job.digest), job.trained if is_masked else None
-    recipe = create_recipe(
-        word_count=trained.count_words(trained.stripe_count) if trained else PARAMETER_COUNT
-    )
+def create_payload(job, is_stored=True, width=None):
+    scheme, trained = job.scheme, job.trained
+    recipe = create_recipe(word_count=trained.count_words(trained.stripe_count))
     metadata = job.create_metadata(width=width or scheme.widths[-2])
     delta = recipe.generate_delta(trained) if is_stored else None
     return SyntheticPayload(scheme, metadata, recipe, delta), scheme, metadata.terms
@@ -60,10 +50,10 @@ def test_updates_have_the_specified_common_and_own_components():
     np.testing.assert_array_equal(create_recipe(step_share=0.5).generate_chunk(1), deltas[0] / 2)
 
 
-@pytest.mark.parametrize(("is_masked", "width"), [(False, 2), (False, 16), (True, 100), (True, 256)])
-async def test_regenerated_payload_is_the_same_from_any_offset(is_masked, width):
+@pytest.mark.parametrize("width", [100, 256])
+async def test_regenerated_payload_is_the_same_from_any_offset(width):
     job = MaskedJob(PARAMETER_COUNT, upload_bits=16)
-    payload, _, _ = create_payload(job, is_masked, False, width)
+    payload, _, _ = create_payload(job, False, width)
     expected = b"".join([part async for part in iterate_payload(payload)])
     assert (payload.size_bytes, payload.digest) == (len(expected), hash_update(expected).digest)
     for offset in (0, 63, 64, 33_857, len(expected) - 1):
@@ -73,11 +63,11 @@ async def test_regenerated_payload_is_the_same_from_any_offset(is_masked, width)
             assert data == expected[offset : offset + len(data)]
 
 
-@pytest.mark.parametrize(("is_masked", "width"), [(False, None), (True, None), (True, 256)])
-async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again(is_masked, width):
+@pytest.mark.parametrize("width", [None, 256])
+async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again(width):
     """With 256 stripes the update includes the padding of the block's last run."""
     job = MaskedJob(PARAMETER_COUNT, update_rms=1e-4, **{"upload_bits": 16} if width else {})
-    payload, _, _ = create_payload(job, is_masked, width=width)
+    payload, _, _ = create_payload(job, width=width)
     for _ in range(2):
         assert (
             hash_update(b"".join([part async for part in iterate_payload(payload)])).digest == payload.digest
@@ -85,19 +75,11 @@ async def test_payload_releases_its_bytes_after_one_upload_and_can_be_sent_again
         assert len(payload._held_bytes) < 2000
 
 
-@pytest.mark.parametrize(
-    ("is_masked", "width", "defect"),
-    [
-        *((False, width, defect) for width in (4, 16) for defect in PLAIN_DEFECTS),
-        *((True, None, defect) for defect in MASKED_DEFECTS),
-    ],
-)
-async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defect):
-    job = MaskedJob(
-        PARAMETER_COUNT, update_rms=SYNTHETIC_UPDATE_RMS, **{"upload_bits": width} if width else {}
-    )
-    original, scheme, terms = create_payload(job, is_masked, width=width)
-    payload = await create_defective_payload(original, defect, is_masked)
+@pytest.mark.parametrize("defect", DEFECTS)
+async def test_each_defect_is_refused_for_its_own_reason(defect):
+    job = MaskedJob(PARAMETER_COUNT, update_rms=SYNTHETIC_UPDATE_RMS)
+    original, scheme, terms = create_payload(job)
+    payload = await create_defective_payload(original, defect)
     data = b"".join([bytes(part) async for part in iterate_payload(payload)])
     assert hash_update(data).digest == payload.digest
     if defect == "envelope":
@@ -112,7 +94,7 @@ async def test_each_defect_is_refused_for_its_own_reason(is_masked, width, defec
     else:
         with pytest.raises(InvalidUpdateError) as error:
             scheme.create_validator(terms, len(data)).feed(data)
-        assert error.value.reason == {"nan": "values", "norm": "values", "length": "size"}.get(defect, defect)
+        assert error.value.reason == {"length": "size"}.get(defect, defect)
 
 
 async def test_phone_that_shares_a_body_must_receive_every_byte_itself(tmp_path):

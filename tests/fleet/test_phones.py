@@ -4,7 +4,6 @@ import asyncio
 import sys
 
 import numpy as np
-import pytest
 
 from fedlap.model.importer import import_checkpoint
 from fedlap.operations.cluster.provisioning import load_authority
@@ -30,7 +29,7 @@ from tests.support.trainer import create_tiny_model
 
 async def test_misbehaving_phones_finish_a_job_that_passes_the_audit(tmp_path):
     model = create_tiny_model(open_model_store(tmp_path), parameter_count=70_001)
-    spec = JobSpec(rounds=14, clients_per_round=16, min_updates=2, local_steps=4, secure_aggregation=True)
+    spec = JobSpec(rounds=14, clients_per_round=16, min_updates=2, local_steps=4)
     behaviour = Behaviour(
         train_seconds=0.3,
         reconnect_fraction=0.4,
@@ -74,10 +73,9 @@ async def test_phones_recover_from_every_client_fault(tmp_path):
     assert audit_run(tmp_path) == []
 
 
-@pytest.mark.parametrize("is_masked", [False, True])
-async def test_large_blocks_share_the_decoding_and_pass_the_sampled_audit(tmp_path, is_masked):
+async def test_large_blocks_share_the_decoding_and_pass_the_sampled_audit(tmp_path):
     model = create_tiny_model(open_model_store(tmp_path), block_count=2, parameter_count=10_000_001)
-    spec = JobSpec(rounds=3, clients_per_round=3, min_updates=3, local_steps=4, secure_aggregation=is_masked)
+    spec = JobSpec(rounds=3, clients_per_round=3, min_updates=3, local_steps=4)
     async with run_fleet(tmp_path, model, spec, Behaviour(train_seconds=0.2, reconnect_fraction=0.5)) as run:
         await run.wait_for_install(spec.rounds, 3)
 
@@ -90,9 +88,7 @@ async def test_real_training_phones_survive_disk_faults_and_pass_the_audit(tmp_p
     model = import_checkpoint(
         create_checkpoint(tmp_path / "checkpoint"), lambda parts: blobs.write_blob(b"".join(parts))
     )
-    spec = JobSpec(
-        rounds=6, clients_per_round=3, min_updates=3, local_steps=2, max_length=64, secure_aggregation=True
-    )
+    spec = JobSpec(rounds=6, clients_per_round=3, min_updates=3, local_steps=2, max_length=64)
     behaviour = Behaviour(train_seconds=0.1, reconnect_fraction=0.5)
     async with run_fleet(
         tmp_path, model, spec, behaviour, chat_path=write_chats(tmp_path / "chats.jsonl")

@@ -71,9 +71,7 @@ def test_golden_vectors():
 )
 async def test_client_is_counted_beside_python_clients_and_passes_the_audit(tmp_path, settings):
     model = create_tiny_model(open_model_store(tmp_path), parameter_count=70_001)
-    spec = JobSpec(
-        rounds=6, clients_per_round=3, min_updates=3, local_steps=4, secure_aggregation=False, **settings
-    )
+    spec = JobSpec(rounds=6, clients_per_round=3, min_updates=3, local_steps=4, **settings)
     payload_directory = history.get_payload_directory(tmp_path / "history")
     payload_directory.mkdir(parents=True)
     script_path = TEST_DIRECTORY / "recorded_client.mjs"

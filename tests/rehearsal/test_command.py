@@ -38,8 +38,8 @@ def test_a_sweep_shows_that_noise_costs_learning(job_path):
     assert f"{noisy['final_loss']:.4f}" in job_path.with_name("rehearsal.html").read_text()
 
 
-def test_a_plain_job_learns_on_several_processes(job_path):
-    overrides = {"secure_aggregation": False, "overlap": False}
+def test_a_job_without_noise_learns_on_several_processes(job_path):
+    overrides = {"privacy_epsilon": "inf", "overlap": False}
     [result] = rehearse_job(
         job_path,
         "chats.jsonl",

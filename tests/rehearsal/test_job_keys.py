@@ -88,11 +88,6 @@ def test_clients_without_chats_of_the_periods_dilute_the_mean(job_path):
     assert 0 < gains[1] < gains[0] / 2
 
 
-def test_updates_that_aggregators_would_refuse_are_reported(job_path):
-    with pytest.raises(InvalidInputError, match="exceeds max_update_rms"):
-        run_sweep(job_path, secure_aggregation=False, max_update_rms=1e-6)
-
-
 @pytest.mark.parametrize(
     ("key", "value"),
     [("divergence_factor", 1.5), ("gain_clip", 0.5), ("priority", 2), ("eligibility", {"region": ["eu"]})],

@@ -53,7 +53,7 @@ def test_faulty_scenario_passes_the_audit_on_shaped_links(tmp_path):
     assert (report["rounds_committed"], report["faults_injected"], report["shaping"]) == (10, 14, "tc")
     assert report["violations"] == report["errors"] == []
     assert report["leader_changes"] >= 1
-    assert report["secure_aggregation"] and 0 < report["aggregation_error"] < 0.5
+    assert 0 < report["aggregation_error"] < 0.5
     assert report["max_fault_delay_periods"] == max(
         fault["max_delay_periods"] or 0 for fault in report["faults"]
     )
@@ -93,11 +93,11 @@ def test_real_training_runs_on_loopback_where_namespaces_are_refused(tmp_path, m
         "data={train='chats.jsonl',eval='chats.jsonl'}",
         "fleet={population=2,clients_per_round=2}",
         "cluster={coordinators=1,aggregators=1}",
-        "job={local_steps=4,max_length=64,learning_rate=1e-3,secure_aggregation=false}",
+        "job={local_steps=4,max_length=64,learning_rate=1e-3}",
     ]
     report = run_simulation(load_scenario(write_scenario(tmp_path), overrides), tmp_path / "run")
     assert (report.errors, report.shaping, report.rounds_committed) == ([], "none", 3)
-    assert not report.secure_aggregation and 0 < report.aggregation_error < 0.2
+    assert 0 < report.aggregation_error < 0.2
     assert report.train_seconds > 0 < report.solo_train_seconds
     assert report.eval_loss_final < report.eval_loss_initial
     assert report.upload_bytes_per_update > 0 < report.download_bytes_per_update

@@ -141,7 +141,7 @@ async def run_fleet(
     with (
         watch_replicas(directory / "history", {name: path / "data" for name, path in directories.items()}),
         HistoryWriter(directory / "history", "worker") as writer,
-        # This process may still hold the plain spool files of an earlier test's aggregators.
+        # This process may still hold the spool files of an earlier test's aggregators.
         watch_spools(directory / "history", lambda: {"aggregators": os.getpid()}, directory.resolve()),
         mock.patch.dict(ENDPOINTS, create_recording_endpoints(writer)),
         record_refusals(writer),

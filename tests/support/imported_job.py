@@ -15,22 +15,25 @@ from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.manifest import Change, Manifest, ManifestChain
 from fedlap.storage.blobs import BlobStore
 from fedlap.training.inspection import inspect_model
+from tests.support.trainer import create_noiseless_job
 
 
 class ImportedJob:
     def __init__(self, checkpoint: Path, directory: Path, policy=None, **settings) -> None:
-        """With a `policy` the job is masked, and trains the stripes that the planner chooses."""
+        """Without a `policy` the job has no noise, and trains every value at a server rate of 1."""
         self.store = BlobStore(directory / "blobs", is_durable=False)
         model = import_checkpoint(checkpoint, self.store.write_chunks, inspect_model)
         defaults = {"rounds": 30, "clients_per_round": 2, "max_length": 64, "revision_precision": "full"}
-        spec = JobSpec(**defaults | settings, server_learning_rate=1)
+        settings = defaults | settings | {"server_learning_rate": 1}
         self.blocks = [
             np.frombuffer(self.store.read_blob(digest), np.uint16) for digest in model.block_digests
         ]
         self._initial_blocks, self._masters = list(self.blocks), {}
-        self.descriptor = add_grid(create_descriptor("job", spec, model.layout), self.blocks.__getitem__)
-        if policy is not None:
-            self.descriptor = add_masking(self.descriptor, policy, BLANK_KEY)
+        if policy is None:
+            job = create_noiseless_job(model.layout, **settings)
+        else:
+            job = add_masking(create_descriptor("job", JobSpec(**settings), model.layout), policy, BLANK_KEY)
+        self.descriptor = add_grid(job, self.blocks.__getitem__)
         self.chain = ManifestChain(encode_message(self.descriptor))
         self._append_manifest(None)
         self.asset_directory = directory / "assets"

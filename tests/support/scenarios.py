@@ -15,7 +15,6 @@ block_count = 3
 block_parameters = 20_001
 [job]
 local_steps = 4
-secure_aggregation = true
 [fleet]
 population = 6
 clients_per_round = 4

@@ -5,13 +5,16 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.client.trainer import BlockBits, RoundResult, StepTimes
 from fedlap.codec.floats import convert_to_float32, round_to_bits
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.protocol.job import JobDescriptor, JobSpec
+from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.layout import Asset, BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission
+from fedlap.protocol.privacy import DEMO_POLICY
 from fedlap.storage.blobs import BlobStore
 
 WEIGHT_RMS = 0.02
@@ -89,6 +92,13 @@ def create_tiny_model(blobs: BlobStore, block_count: int = 3, parameter_count: i
     return ImportedModel(
         layout, tuple(blobs.write_blob(round_to_bits(row, "bfloat16").tobytes()) for row in values)
     )
+
+
+def create_noiseless_job(layout: ModelLayout, **settings: object) -> JobDescriptor:
+    """Return a job that trains every value, without the planner's factors on its server rate."""
+    spec = JobSpec(**{"rounds": 2, "clients_per_round": 2, "upload_bits": 16} | settings)
+    job = add_masking(create_descriptor("job", spec, layout), DEMO_POLICY, BLANK_KEY)
+    return replace(job, masking=replace(job.masking, rate_factor=1.0, vector_rate_factor=1.0))
 
 
 async def submit_tiny_job(

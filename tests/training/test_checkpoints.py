@@ -241,7 +241,7 @@ def test_other_checkpoints_are_refused_with_the_cause_except_for_a_custom_traine
     source, job_path = tmp_path / "model", tmp_path / "job.toml"
     save_model(source, family) if family in CONFIGS else create_checkpoint(source, family)
     change(source) if callable(change) else update_json(source / "config.json", **change)
-    job_path.write_text('model = "model"\nrounds = 2\nclients_per_round = 2\nsecure_aggregation = false\n')
+    job_path.write_text('model = "model"\nrounds = 2\nclients_per_round = 2\nprivacy_epsilon = inf\n')
 
     with pytest.raises(InvalidInputError, match=cause):
         validate_job_file(job_path, inspect_model)

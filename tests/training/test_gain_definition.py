@@ -163,7 +163,7 @@ def load_measured_trainer(job, directory, monkeypatch):
     return trainer
 
 
-@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
+@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["noiseless", "private"])
 @pytest.mark.parametrize(("round_seconds", "chat_count"), [(None, 22), (600, 22), (12, 4), (1, 2)])
 def test_sample_of_an_evaluation_job_fits_round_seconds(
     tmp_path, monkeypatch, policy, round_seconds, chat_count

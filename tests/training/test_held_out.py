@@ -162,7 +162,7 @@ def test_evaluation_has_a_fixed_budget_whatever_max_length(tmp_path, max_length)
     assert len({sample[0].key for sample in samples}) > 10
 
 
-@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["plain", "private"])
+@pytest.mark.parametrize("policy", [None, PrivacyPolicy(min_sum_size=2)], ids=["noiseless", "private"])
 def test_both_losses_of_a_pair_are_of_the_same_chat_although_the_file_changes(tmp_path, policy):
     job = ImportedJob(create_checkpoint(tmp_path / "source"), tmp_path, policy)
     write_questions(tmp_path / "chats.jsonl", "a", HELD_OUT_QUESTIONS[0])

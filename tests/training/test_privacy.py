@@ -126,9 +126,9 @@ def test_no_epsilon_is_claimed_for_a_job_whose_model_is_an_export(tmp_path):
     policy = PrivacyPolicy(min_sum_size=2)
     checkpoint = create_checkpoint(tmp_path / "source")
     assert "epsilon 8" in describe_privacy(ImportedJob(checkpoint, tmp_path / "source", policy).descriptor)
-    plain_job = ImportedJob(checkpoint, tmp_path)
-    plain_job.append_version(0.01)
-    export = plain_job.export_version(1, tmp_path / "export")
+    noiseless_job = ImportedJob(checkpoint, tmp_path)
+    noiseless_job.append_version(0.01)
+    export = noiseless_job.export_version(1, tmp_path / "export")
 
     statement = describe_privacy(ImportedJob(export, export, policy).descriptor)
 

@@ -9,7 +9,6 @@ from collections.abc import Callable
 import aiohttp
 import numpy as np
 
-from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.client.access import TokenSource
 from fedlap.client.compute.payload import encode_payload
@@ -218,9 +217,8 @@ class Executor:
             payload = await encode_payload(operation.scheme, operation.metadata, zeros)
         elif operation.metadata is not None:
             payload = await result.encode_update(operation.metadata)
-            if isinstance(operation.scheme, MaskedScheme):
-                # A Learner that ignores RoundPlan.scheme must not get a readable update sent.
-                MaskedHeader.parse(await payload.read(0, HEADER_SIZE_BYTES))
+            # A Learner that ignores RoundPlan.scheme must not get a readable update sent.
+            MaskedHeader.parse(await payload.read(0, HEADER_SIZE_BYTES))
         return payload, await result.find_corrupt_blocks()
 
     async def _send_check_in(self, operation: ops.SendCheckIn) -> CheckInReply:

@@ -13,7 +13,8 @@ from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
-from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import UpdateMetadata
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH, RecordPosition
 from fedlap.protocol.encoding import Count, Digest, Message
@@ -109,8 +110,8 @@ class PendingUpdate:
     block: int
     ticket: str
     payload: UpdatePayload
-    credential_digest: str | None = None
-    """Of the credential in its envelope. None for a plain update."""
+    credential_digest: str = ""
+    """Of the credential in its envelope."""
 
 
 class ChainHead(NamedTuple):
@@ -263,7 +264,7 @@ class RoundPlan:
     should_continue: Callable[[int], bool]
     """Takes the number of finished steps. The learner calls it before the first step and after every
     step, from any thread, and stops when it returns False. It also measures the pace."""
-    scheme: AggregationScheme
+    scheme: MaskedScheme
     metadata: UpdateMetadata
     """As far as it is known before the round. TrainedRound.encode_update gets the final one."""
     get_stop_time: Callable[[], float] = lambda: math.inf

@@ -35,11 +35,10 @@ def create_first_master(job: JobDescriptor, block: int, block_digest: str, start
 def advance_master(job: JobDescriptor, block: int, start: int, master: Floats, mean: Floats) -> Floats:
     """Return the values from position `start` on of the next master, in a new array."""
     step = np.float32(job.server_learning_rate) * mean
-    if job.masking is not None:
-        layout, trained = job.layout.blocks[block], get_block_values(job, block)
-        for tensor, indices in zip(layout.tensors, list_tensor_ranges(layout), strict=True):
-            if (rate := job.compute_tensor_rate(tensor)) != job.server_learning_rate:
-                part = slice(*(max(trained.count_before(index) - start, 0) for index in indices))
-                step[part] = np.float32(rate) * mean[part]
+    layout, trained = job.layout.blocks[block], get_block_values(job, block)
+    for tensor, indices in zip(layout.tensors, list_tensor_ranges(layout), strict=True):
+        if (rate := job.compute_tensor_rate(tensor)) != job.server_learning_rate:
+            part = slice(*(max(trained.count_before(index) - start, 0) for index in indices))
+            step[part] = np.float32(rate) * mean[part]
     step += master
     return step

@@ -5,11 +5,9 @@ from statistics import fmean
 
 import numpy as np
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregation.privacy.noise import generate_noise
-from fedlap.aggregation.schemes.plain import PlainScheme
 from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.codec.kernels import Floats
 from fedlap.codec.ring import centre_words
@@ -26,43 +24,39 @@ def compute_mean_norm_factor(updates: Sequence[CountedUpdate]) -> int:
 
 
 def compute_terms(
-    job: JobDescriptor, number: int, update: CountedUpdate, delta: Floats, weight: int, secret: bytes
+    job: JobDescriptor, number: int, update: CountedUpdate, delta: Floats, secret: bytes
 ) -> Sums:
-    """Return what `delta` adds to the sums of round `number`. A masked one has all stripes, and no mask."""
-    scheme = create_scheme(job, _DIGEST)
+    """Return what `delta` adds to the sums of round `number`, with all stripes and without its mask."""
+    scheme = MaskedScheme(job, _DIGEST)
     metadata = UpdateMetadata(
         terms=UpdateTerms(round=number, base_digest=_DIGEST),
-        width=scheme.widths[0] if job.masking else update.width,
+        width=scheme.widths[0],
         step_count=update.step_count,
-        weight=weight,
+        weight=1,
         norm_factor=update.norm_factor,
     )
     terms = np.zeros(scheme.count_sums(job.count_parameters(number)), scheme.sum_dtype)
     scheme.fold_updates(terms, 0, [scheme.create_encoder(metadata, secret).encode_update(delta)])
-    if job.masking is None:
-        return terms
     mask = scheme.create_encoder(metadata, secret).encode_update(np.zeros_like(delta))
     scheme.fold_updates(terms, 0, [mask], -1)
-    return centre_words(terms, job.masking.ring_bits)
+    return centre_words(terms, job.get_masking().ring_bits)
 
 
 def compute_mean(
     job: JobDescriptor,
     number: int,
-    samples: Sequence[tuple[Sums, int]],
+    samples: Sequence[Sums],
     updates: Sequence[CountedUpdate],
     fleet_scale: float,
     active_share: float = 1.0,
 ) -> Floats:
     """Return the mean of `fleet_scale` copies of `updates`, with the round's noise.
 
-    `samples` has the trained clients' weights, and their compute_terms at compute_mean_norm_factor.
-    They represent `active_share` of a masked cohort, whose other clients send zeros.
+    `samples` has the trained clients' compute_terms at compute_mean_norm_factor.
+    They represent `active_share` of the cohort, whose other clients send zeros.
     """
     trained = get_block_values(job, job.get_block(number))
-    total: Sums = np.add.reduce([terms for terms, _ in samples], dtype=np.int64)
-    if job.masking is None:
-        return PlainScheme(job).finalise_mean(total, sum(weight for _, weight in samples))[: trained.count]
+    total: Sums = np.add.reduce(samples, dtype=np.int64)
     sums, sample_norm = np.zeros_like(total), len(samples) * compute_mean_norm_factor(updates)
     for stripe in range(job.stripe_count):
         words = slice(*(FIRST_VALUE_SUM + trained.count_words(stripe + end) for end in (0, 1)))

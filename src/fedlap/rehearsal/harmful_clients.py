@@ -25,13 +25,11 @@ def add_harmful_updates(
     honest_count: float,
 ) -> Floats:
     """Return the honest `mean` of round `number`, with updates that reverse the gradient behind `delta`."""
-    job, masking, harmful_count = model.job, model.job.masking, settings.harmful_share * honest_count
+    job, masking, harmful_count = model.job, model.job.get_masking(), settings.harmful_share * honest_count
     direction, divisor = -delta.astype(np.float64), honest_count
     if job.guarantee is not None:  # An honest update is the gradient's root.
         direction, divisor = direction * np.abs(direction), job.sum_divisor
     direction *= harmful_count / divisor / (math.sqrt(np.mean(direction**2)) or 1.0)
-    if masking is None:
-        return (mean + job.max_update_rms * direction).astype(np.float32)
     limit = masking.scale / divisor * compute_sum_limit(masking, job.count_parameters(number), honest_count)
     # A harmful client omits the blinding, and uses its allowance for the values.
     level = compute_max_sum_rms(model.planned_job.get_masking()) / math.sqrt(MEAN_SAMPLES_PER_SUM)

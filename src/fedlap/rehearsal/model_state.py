@@ -60,12 +60,11 @@ class ModelState:
     def __init__(self, base: BaseModel, planned_job: JobDescriptor) -> None:
         """`job` has the layout of `base`, and on each value the noise of `planned_job`."""
         self.planned_job = planned_job
-        job = replace(planned_job, layout=base.layout)
-        if job.masking is not None:
-            size_ratio = planned_job.count_parameters(1) / job.count_parameters(1)
-            noise_multiplier = job.masking.noise_multiplier * math.sqrt(size_ratio)
-            masking = replace(job.masking, noise_multiplier=noise_multiplier, envelope_key=_UNUSED_KEY)
-            job = replace(job, masking=masking)
+        job, masking = replace(planned_job, layout=base.layout), planned_job.get_masking()
+        size_ratio = planned_job.count_parameters(1) / job.count_parameters(1)
+        noise_multiplier = masking.noise_multiplier * math.sqrt(size_ratio)
+        masking = replace(masking, noise_multiplier=noise_multiplier, envelope_key=_UNUSED_KEY)
+        job = replace(job, masking=masking)
         self.blocks = [base.read_block(block) for block in range(len(base.block_digests))]
         self.job = job = add_grid(job, self.blocks.__getitem__)
         self._masters = [

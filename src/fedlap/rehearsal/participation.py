@@ -49,9 +49,9 @@ def _scale_fleet(job: JobDescriptor, cohort_size: int, population: int) -> JobDe
     def scale_count(count: int) -> int:
         return max(count * cohort_size // job.spec.clients_per_round, 2)
 
-    if (masking := job.masking) is not None:
-        guarantee = masking.guarantee and replace(masking.guarantee, fleet_size=population)
-        masking = replace(masking, min_sum_size=scale_count(masking.min_sum_size), guarantee=guarantee)
+    masking = job.get_masking()
+    guarantee = masking.guarantee and replace(masking.guarantee, fleet_size=population)
+    masking = replace(masking, min_sum_size=scale_count(masking.min_sum_size), guarantee=guarantee)
     spec = replace(job.spec, clients_per_round=cohort_size, fleet_size=population, min_updates=None)
     return replace(job, spec=spec, masking=masking, min_updates=scale_count(job.min_updates))
 

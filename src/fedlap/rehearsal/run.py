@@ -70,7 +70,7 @@ class _RoundRunner:
         for task, result in zip(tasks, results, strict=True):
             self._guards[task.update.phone_index] = result.guard
         self._write_blocks()
-        terms = [(result.terms, result.weight) for result in results[: len(sample)]]
+        terms = [result.terms for result in results[: len(sample)]]
         mean = compute_mean(job, number, terms, updates, fleet_scale, self._data.active_share)
         if harmful_share:
             cohort_size, delta = fleet_scale * len(updates), results[-1].delta

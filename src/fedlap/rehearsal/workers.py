@@ -21,7 +21,6 @@ from fedlap.client.trainer import BlockBits
 from fedlap.codec.floats import add_scaled_delta
 from fedlap.codec.kernels import Floats
 from fedlap.codec.stripes import get_block_values
-from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.work import count_step_tokens
 from fedlap.rehearsal.cohort_mean import compute_terms
@@ -51,7 +50,6 @@ class ClientTask(NamedTuple):
 class ClientResult(NamedTuple):
     delta: Floats
     terms: Sums
-    weight: int
     guard: MemorisationGuard
 
 
@@ -126,15 +124,8 @@ class Worker:
         result = trainer.finish_round()
         is_finite = np.isfinite(result.delta).all() and np.isfinite(result.train_loss or 0)
         delta = result.delta if is_finite else np.zeros_like(result.delta)
-        is_limited = job.masking is None and job.spec.max_update_rms is not None
-        if is_limited and (rms := math.sqrt(np.square(delta).mean())) > job.max_update_rms:
-            raise InvalidInputError(
-                f"an update of round {task.round} has an RMS of {rms:.3g}, which exceeds max_update_rms "
-                f"({job.max_update_rms:.3g}), so aggregators would refuse it"
-            )
-        weight = min(max(result.example_count, 1), job.max_update_weight)
-        terms = compute_terms(job, task.round, task.update, delta, weight, generator.bytes(32))
-        return ClientResult(delta, terms, weight, task.guard)
+        terms = compute_terms(job, task.round, task.update, delta, generator.bytes(32))
+        return ClientResult(delta, terms, task.guard)
 
     def _write_provisional_block(self, block: int, delta: Floats | None) -> None:
         trained, bits = get_block_values(self.job, block), self._blocks[block].copy()

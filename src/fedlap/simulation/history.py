@@ -9,7 +9,7 @@ import msgspec
 
 SHORT_DIGEST_LENGTH = 16
 
-Defect = Literal["nan", "norm", "weight", "length", "base", "envelope", "random_values"]
+Defect = Literal["weight", "length", "base", "envelope", "random_values"]
 
 
 class TimedRecord(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
@@ -84,21 +84,20 @@ class UpdateCreated(JobRecord, frozen=True):
     digest: str
     base_digest: str
     width: int
-    """Bits per value of a plain update, stripes of a masked one."""
+    """Its stripes."""
     size_bytes: int
     step_count: int
     weight: int
     secret: bytes
     """That of the encoder."""
-    masking: UpdateMasking | None = None
+    masking: UpdateMasking
     seed: int | None = None
     """Scenario seed that regenerates a synthetic payload. Real ones are in get_payload_directory."""
     defect: Defect | None = None
     """Set for a payload that was made invalid on purpose."""
-    statistics: dict[str, float | None] = msgspec.field(default_factory=dict)
-    """The fields of ClientStatistics. Of a masked update only loss_difference, if it has one."""
+    loss_difference: float | None = None
     token_share: float = 0.0
-    """As in ClientStatistics."""
+    """Both as in ClientStatistics."""
 
 
 class UploadAnswered(JobRecord, frozen=True):

@@ -37,7 +37,7 @@ class AdamPath:
     """
 
     def __init__(self, job: JobDescriptor, block: int, backend: ModelBackend) -> None:
-        self._step_scale = max(job.server_learning_rate, 1.0) if job.masking else 1.0
+        self._step_scale = max(job.server_learning_rate, 1.0)
         self._learning_rate = job.learning_rate * self._step_scale
         self._block, self._backend, self._step_count = block, backend, 0
         self.values = backend.read_trained_values(block)

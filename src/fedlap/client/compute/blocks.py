@@ -34,11 +34,10 @@ UNREPAIRABLE_ERRORS = (IntegrityError, NotFoundError, CallCancelledError)
 
 
 def compute_provisional_scale(job: JobDescriptor, delta: NDArray[np.float32]) -> float:
-    """In a masked job the provisional block moves by at most the clipped update, and at most by `delta`."""
-    if job.masking is None:
-        return job.provisional_rate
+    """The provisional block moves by at most the clipped update, and at most by `delta`."""
+    masking = job.get_masking()
     norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
-    max_norm = job.masking.clip_level * job.masking.scale * math.sqrt(delta.size)
+    max_norm = masking.clip_level * masking.scale * math.sqrt(delta.size)
     return job.provisional_rate * (max_norm / norm if norm > max_norm else 1.0)
 
 

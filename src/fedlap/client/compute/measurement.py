@@ -10,7 +10,7 @@ from dataclasses import astuple, replace
 
 import numpy as np
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.client.compute.schedule import Schedule, add_margin
 from fedlap.client.trainer import ModelLoadError, StepTimes
@@ -59,7 +59,7 @@ def _find_largest_round(job: JobDescriptor) -> int:
 def measure_encoding_seconds(job: JobDescriptor) -> float:
     """Encode a random update of the largest block at the largest width, and discard it."""
     number = _find_largest_round(job)
-    scheme, terms = create_scheme(job, "0" * 64), UpdateTerms(round=number, base_digest="0" * 64)
+    scheme, terms = MaskedScheme(job, "0" * 64), UpdateTerms(round=number, base_digest="0" * 64)
     metadata = UpdateMetadata(terms=terms, width=scheme.widths[0], step_count=1, weight=1)
     value_count = get_block_values(job, job.get_block(number)).count
     delta = np.random.default_rng(0).standard_normal(value_count, np.float32)

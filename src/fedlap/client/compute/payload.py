@@ -4,7 +4,8 @@ import asyncio
 import secrets
 from dataclasses import dataclass
 
-from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import UpdateMetadata
 from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.kernels import Floats
 
@@ -22,7 +23,7 @@ class MemoryPayload:
         return memoryview(self.data)[offset : offset + length]
 
 
-async def encode_payload(scheme: AggregationScheme, metadata: UpdateMetadata, delta: Floats) -> MemoryPayload:
+async def encode_payload(scheme: MaskedScheme, metadata: UpdateMetadata, delta: Floats) -> MemoryPayload:
     """`delta` holds the job's trained values, in block order."""
 
     def create_payload() -> MemoryPayload:

@@ -100,8 +100,7 @@ class ComputePath:
             is_described = isinstance(error, ModelLoadError)
             logger.error("the model does not load: %s", error, exc_info=None if is_described else error)
             # The text of an arbitrary exception may quote a chat, and a job's template can select its type.
-            error_name = "an error" if self._chain.descriptor.masking else type(error).__name__
-            message = str(error) if is_described else f"{error_name}, see the client's log"
+            message = str(error) if is_described else "an error, see the client's log"
             self.load_error = JobRefusal("load_error", message[:MAX_REFUSAL_LENGTH])
         if isinstance(operation, LoadModel) and not self.example_count:
             self._reload_at = now + self._reload_backoff.compute_delay()

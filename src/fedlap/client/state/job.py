@@ -8,9 +8,9 @@ import hashlib
 import logging
 import math
 from collections.abc import Collection, Iterator
-from functools import partial
+from functools import cached_property, partial
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.client import events
 from fedlap.client.interfaces import PendingRound, PendingUpdate, StoredJob, TrainedRound
@@ -26,6 +26,7 @@ from fedlap.client.state.servers import ServerDirectory
 from fedlap.client.state.uploads import Delivery, Upload, advance_uploads
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.device_messages import Assignment, CheckIn, CheckInReply, UploadReply
+from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, NotFoundError
 from fedlap.protocol.statistics import ClientStatistics
 from fedlap.runtime.retry import Backoff
@@ -56,8 +57,7 @@ class JobState:
         self.chain = chain = stored_job.chain
         self._lost_head = stored_job.lost_head
         self.privacy = privacy
-        self.scheme = create_scheme(chain.descriptor, chain.descriptor_digest)
-        self.pacer = Pacer(chain.descriptor, self.scheme)
+        self.pacer = Pacer(chain.descriptor)
         self.sync = ModelSync(stored_job, stale_blocks, inactive_jobs, report_event)
         self.compute = ComputePath(chain, report_event)
         self._evaluations = Evaluations(chain)
@@ -82,6 +82,11 @@ class JobState:
         self._credential_backoff = Backoff(*_CREDENTIAL_RETRY_RANGE_SECONDS)
         job_id = chain.descriptor.job_id
         report_event(events.JobOpened(job_id, chain.latest_version, stored_job.installed_version))
+
+    @cached_property
+    def scheme(self) -> MaskedScheme:
+        """A job that the client refuses may have no masking parameters."""
+        return MaskedScheme(self.chain.descriptor, self.chain.descriptor_digest)
 
     def start(self) -> None:
         self._restoration = ops.LoadUpdates()
@@ -509,7 +514,7 @@ class JobState:
             return
         assignment = upload.assignment
         assert assignment is not None
-        credential_digest = self.privacy.compute_credential_digest(metadata.credential)
+        credential_digest = compute_digest(metadata.credential.encode())
         job_id, bits = self.chain.descriptor.job_id, self.scheme.get_bits(metadata.width)
         update = PendingUpdate(
             job_id, upload.round, assignment.block, assignment.ticket, payload, credential_digest

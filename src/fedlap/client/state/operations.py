@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import UpdateMetadata
 from fedlap.client.events import Event
 from fedlap.client.interfaces import (
     ClientRecord,
@@ -176,7 +177,7 @@ class TrainRound(Operation):
     assignment: Assignment
     seed: int
     step_count: int
-    scheme: AggregationScheme
+    scheme: MaskedScheme
     metadata: UpdateMetadata
     reference_blocks: dict[int, str] | None = None
     block_digests: tuple[str, ...] | None = None
@@ -195,7 +196,7 @@ class EncodeUpdate(Operation):
     """(UpdatePayload, the trainer's corrupt blocks). Without metadata the payload is None."""
 
     result: TrainedRound
-    scheme: AggregationScheme
+    scheme: MaskedScheme
     metadata: UpdateMetadata | None
     zero_count: int = 0
     """Above 0, the update consists of this many zeros in place of `result`."""

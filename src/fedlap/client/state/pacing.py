@@ -1,10 +1,11 @@
 """Measured speeds, and the decisions that plan a round backwards from its deadline. No I/O."""
 
+import functools
 import math
 import statistics
 from typing import NamedTuple
 
-from fedlap.aggregation.schemes.scheme import AggregationScheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.sizing.upload_margin import compute_planned_size
 from fedlap.protocol.device_messages import LinkRates, PaceReport
 from fedlap.protocol.job import JobDescriptor
@@ -130,17 +131,14 @@ def _limit_seconds(seconds: float) -> float:
 class Pacer:
     """Estimates for one job."""
 
-    def __init__(self, job: JobDescriptor, scheme: AggregationScheme) -> None:
+    def __init__(self, job: JobDescriptor) -> None:
         self._job = job
-        self._scheme = scheme
         self.upload_rate = RateEstimator()
         self.download_rate = RateEstimator()
         self.aggregator_rate = RateEstimator()
         """Of the downloads without a cache."""
         self.pace: PaceReport | None = None
         self.finished_pace: PaceReport | None = None
-        self._expected_steps = job.spec.local_steps
-        """Fewer than local_steps if the last round of a plain job exhausted the client's examples."""
         self.step_seconds = 0.0
         self._step_budget = job.spec.local_steps
         self._min_lead_seconds = 0.0
@@ -154,6 +152,11 @@ class Pacer:
         self.fleet_rates: LinkRates | None = None
         self.install_seconds = 0.0
         """From the announcement of the latest installed version until its install."""
+
+    @functools.cached_property
+    def _scheme(self) -> MaskedScheme:
+        """For sizes only. A job that the client refuses may have no masking parameters."""
+        return MaskedScheme(self._job, descriptor_digest="")
 
     def record_round_start(self, now: float) -> None:
         self._started_at = now
@@ -172,8 +175,6 @@ class Pacer:
             self._apply_schedule(round_number, progress.times)
         else:
             self._finish_seconds = now - progress.last_step_at
-            is_exhausted = progress.should_continue and self._job.masking is None
-            self._expected_steps = progress.step_count if is_exhausted else self._job.spec.local_steps
             self._project_pace(round_number, progress)
             self._previous_step_seconds = progress.step_seconds
             self._previous_overhead_seconds = self._measure_overhead_seconds(progress)
@@ -235,13 +236,13 @@ class Pacer:
         """Return the largest width that is in time, and that ends before the next round's upload starts."""
         train_seconds = self.pace.train_seconds if self.pace else 0.0
         min_seconds = self._estimate_delivery_seconds(block, self._scheme.widths[-1])
-        if self._job.masking is not None and remaining_seconds < min_seconds:
+        if remaining_seconds < min_seconds:
             # A late update counts mostly if the round needs it, and then its width is that of the release.
             remaining_seconds = min_seconds + _JITTER_SHARE * train_seconds
         elif transfer_seconds is not None and self._job.spec.overlap:
             remaining_seconds = min(remaining_seconds, max(transfer_seconds, train_seconds))
         width = self._find_width(block, remaining_seconds)
-        if max_stripes is None or self._job.masking is None:
+        if max_stripes is None:
             return width
         return max(min(width, max_stripes), self._scheme.widths[-1])
 
@@ -266,7 +267,7 @@ class Pacer:
         self.step_seconds = progress.step_seconds
         if progress.step_count == 1:
             self.step_seconds = min(self.step_seconds, _OUTLIER_FACTOR * self._previous_step_seconds)
-        seconds = self.step_seconds * max(self._expected_steps, progress.step_count)
+        seconds = self.step_seconds * max(self._job.spec.local_steps, progress.step_count)
         max_overhead_seconds = max(seconds, _MAX_WARM_UP_SECONDS, self._previous_overhead_seconds)
         seconds += min(self._measure_overhead_seconds(progress), max_overhead_seconds)
         self.pace = PaceReport(round_number, _limit_seconds(seconds))

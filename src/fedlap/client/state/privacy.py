@@ -45,14 +45,14 @@ class PrivacyAccount:
         self._descriptor_digest = digest = chain.descriptor_digest
         self.ledger = ledger
         self.credential = enrolment.credential if enrolment else ""
-        self.credential_digest = self.compute_credential_digest(self.credential)
+        self.credential_digest = compute_digest(self.credential.encode())
         self.violation: str | None = (
             "the client's profile has no [privacy] table: the key holders must run `fedlap key-holder enrol`"
         )
         if enrolment is not None:
             self.violation = find_policy_violation(job, enrolment, enrolment.identity_keys)
         self.lacks_credential = enrolment is None
-        if self.violation is None and job.masking and is_credential_expired:
+        if self.violation is None and is_credential_expired:
             self.lacks_credential = True
             self.violation = "the client's credential has expired: the key holders must enrol it again"
         self._charges: JobCharges | None = None
@@ -80,9 +80,6 @@ class PrivacyAccount:
         )
         if ledger.spent_cost >= UNKNOWN_COST:
             self._remaining_cost, self._limit_name = 0.0, "a budget whose record.json was unreadable"
-
-    def compute_credential_digest(self, credential: str) -> str | None:
-        return compute_digest(credential.encode()) if self._job.masking else None
 
     def record_time(self, unix_time: float) -> None:
         """The trainer reads chats up to the clock's day, so a later step back must not lower the charge."""

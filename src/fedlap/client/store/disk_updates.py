@@ -25,7 +25,7 @@ class _UpdateRecord(msgspec.Struct, frozen=True, kw_only=True):
     round: int
     block: int
     ticket: str
-    credential_digest: str | None = None
+    credential_digest: str
 
 
 @dataclasses.dataclass(frozen=True)

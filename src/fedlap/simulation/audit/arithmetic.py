@@ -1,63 +1,9 @@
-"""The formats and arithmetic of the codec's and aggregation's READMEs, in NumPy and without fedlap.codec."""
-
-import math
-from dataclasses import dataclass
+"""The arithmetic of masters and revisions in the codec's README, in NumPy and without fedlap.codec."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-HEADER_SIZE_BYTES = 96
 CHUNK_PARAMETERS = 65_536
-_GROUP_PARAMETERS = 128
-
-
-@dataclass(frozen=True)
-class Header:
-    bits: int
-    parameter_count: int
-    step_count: int
-    weight: int
-    base_digest: str
-
-
-def read_header(payload: bytes) -> Header:
-    parameter_count, step_count = np.frombuffer(payload, "<u4", 2, offset=8).tolist()
-    weight = int.from_bytes(payload[16:24], "little", signed=True)
-    return Header(payload[5], parameter_count, step_count, weight, payload[24:56].hex())
-
-
-def slice_chunk(payload: bytes, bits: int, chunk: int) -> bytes:
-    group_size_bytes = 2 * _GROUP_PARAMETERS if bits == 16 else 2 + 16 * bits
-    chunk_size_bytes = CHUNK_PARAMETERS // _GROUP_PARAMETERS * group_size_bytes
-    start = HEADER_SIZE_BYTES + chunk * chunk_size_bytes
-    return payload[start : start + chunk_size_bytes]
-
-
-def compute_fraction_bits(max_update_weight: int, max_update_magnitude: float) -> int:
-    return min(46 - max_update_weight.bit_length() - math.frexp(max_update_magnitude)[1], 100)
-
-
-def add_chunk(sums: NDArray[np.int64], data: bytes, bits: int, weight: int, fraction_bits: int) -> None:
-    """Add the terms of one chunk of a payload to `sums`, which has one element per value of the chunk."""
-
-    def read_fixed_point(count: int) -> NDArray[np.int64]:
-        values = widen_bits(np.frombuffer(data, "<u2", count), "bfloat16").astype(np.float64)
-        fixed_values: NDArray[np.int64] = np.rint(np.ldexp(values, fraction_bits)).astype(np.int64)
-        return weight * fixed_values
-
-    if bits == 16:
-        sums += read_fixed_point(sums.size)
-        return
-    group_count, max_code = -(-sums.size // _GROUP_PARAMETERS), 2**bits - 1
-    packed = np.frombuffer(data, np.uint8, offset=2 * group_count).reshape(group_count, 16 * bits)
-    codes = np.concatenate([(packed >> shift) & max_code for shift in range(0, 8, bits)], axis=1)
-    levels = 2 * codes.astype(np.int16) - max_code
-    sums += (levels * read_fixed_point(group_count)[:, None]).reshape(-1)[: sums.size]
-
-
-def compute_mean(sums: NDArray[np.int64], total_weight: int, fraction_bits: int) -> NDArray[np.float32]:
-    mean: NDArray[np.float64] = np.ldexp(sums.astype(np.float64) / max(total_weight, 1), -fraction_bits)
-    return mean.astype(np.float32)
 
 
 def widen_bits(bits: NDArray[np.uint16], dtype: str) -> NDArray[np.float32]:

@@ -17,7 +17,7 @@ _RELATIVE_TOLERANCE = 1e-9
 
 def compute_squared_sensitivity(job: JobDocument, norms: Mapping[int, float]) -> float:
     """Return that of a client's updates, whose `norms` are by round, in units of the noise's variance."""
-    assert job.masking is not None and job.guarantee is not None
+    assert job.guarantee is not None
     indices = np.array(list(norms)) - 1
     passes, blocks = indices // len(job.layout.blocks), np.array([job.schedule[index] for index in indices])
     gram_matrix = job.guarantee.noise_correlation ** abs(passes[:, None] - passes)

@@ -80,13 +80,10 @@ def audit_history(
         phones.check_resyncs(ledger, history),
         phones.check_refused_updates(ledger, history, clock_tolerance_seconds),
         budget.check_budgets(ledger, history),
+        privacy.check_releases(ledger, history),
+        privacy.check_mask_sums(ledger.job.masking, history),
+        privacy.check_masked_bytes(history),
     ]
-    if ledger.job.masking is not None:
-        checks += [
-            privacy.check_releases(ledger, history),
-            privacy.check_mask_sums(ledger.job.masking, history),
-            privacy.check_masked_bytes(history),
-        ]
     with Recomputation(ledger, history, initial_blob_directory) as recomputation:
         findings = _limit_findings(chain(*checks, recomputation.check_versions()))
     errors = (recomputation.aggregation_errors, recomputation.rescaled_errors)

@@ -5,7 +5,7 @@ from collections.abc import Container, Iterable, Iterator
 
 from fedlap.simulation.audit.documents import ContributionDocument
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
-from fedlap.simulation.history import UploadAnswered
+from fedlap.simulation.history import UpdateCreated, UploadAnswered
 from fedlap.simulation.history_files import History
 
 # Only the key holders find these, which may be after the aggregator's answer.
@@ -48,11 +48,15 @@ def _check_contribution(
     elif update.defect:
         yield Violation("P2", f"{subject} with the defect {update.defect!r}")
     elif (contribution.weight, contribution.step_count, contribution.stripe_count) != (
-        (1, max(round(ledger.job.spec.local_steps * update.masking.time_share / 16), 1), update.width)
-        if update.masking
-        else (update.weight, update.step_count, 0)
+        1,
+        _count_allowed_steps(ledger, update),
+        update.width,
     ):
         yield Violation("P2", f"{subject} with another weight, step_count or stripe_count than it has")
+
+
+def _count_allowed_steps(ledger: Ledger, update: UpdateCreated) -> int:
+    return max(round(ledger.job.spec.local_steps * update.masking.time_share / 16), 1)
 
 
 def _may_hold_valid_update(ledger: Ledger, answers: Iterable[UploadAnswered], answer: UploadAnswered) -> bool:

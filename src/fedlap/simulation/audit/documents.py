@@ -64,21 +64,19 @@ class JobDocument(msgspec.Struct, frozen=True):
     layout: ModelShape
     schedule: tuple[int, ...]
     min_updates: int
-    max_update_magnitude: float
-    max_update_weight: int
+    masking: MaskingDocument
     quanta: tuple[tuple[float, ...], ...] = ()
     dithers: tuple[tuple[float, ...], ...] = ()
-    masking: MaskingDocument | None = None
     job_id: str = ""
     origin: str | None = None
 
     @property
     def guarantee(self) -> GuaranteeDocument | None:
-        return self.masking.guarantee if self.masking else None
+        return self.masking.guarantee
 
     @property
     def server_learning_rate(self) -> float:
-        return self.spec.server_learning_rate * (self.masking.rate_factor if self.masking else 1.0)
+        return self.spec.server_learning_rate * self.masking.rate_factor
 
     def get_base_version(self, round_number: int) -> int:
         return max(round_number - (2 if self.spec.overlap else 1), 0)

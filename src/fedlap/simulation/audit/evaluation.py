@@ -57,13 +57,11 @@ def _sum_sets(
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """Return each set's sums of the three fields, and the deviation of their noise, both in clients."""
     parameters = source.job.masking
-    assert parameters is not None
     amplitudes = _AMPLITUDES * (parameters.max_level // 8)
     sums, sizes = np.zeros((terms.evaluation_set_count, 3)), np.zeros(terms.evaluation_set_count)
     for update in source.updates:
-        assert update.masking is not None
         fields = np.zeros(3)
-        if (difference := update.statistics.get("loss_difference")) is not None:
+        if (difference := update.loss_difference) is not None:
             fields[:] = 1, np.clip(difference / terms.gain_clip, -1, 1), 1 if difference < 0 else -1
         if parameters.guarantee:
             fields[0] = 1 - fields[0]

@@ -54,7 +54,6 @@ class LevelReader:
     """Gives the masks and the levels of one update. `start` counts value words."""
 
     def __init__(self, update: UpdateCreated, masking: MaskingDocument) -> None:
-        assert update.masking is not None
         self._masking = masking
         self._levels_per_unit = np.float32(update.masking.levels_per_unit)
         self._mask_seed, self._rounding_seed = (
@@ -110,7 +109,7 @@ def get_divisor(job: JobDocument) -> float:
 
 def get_norm_share(update: UpdateCreated) -> float:
     """Return the stated norm of `update`, over the job's largest one."""
-    return update.masking.norm_factor / 2**16 if update.masking else 1.0
+    return update.masking.norm_factor / 2**16
 
 
 def compute_mean(
@@ -118,7 +117,6 @@ def compute_mean(
 ) -> NDArray[np.float32]:
     """Return the mean of the unmasked `sums`, to each of which `update_counts` updates have sent a word."""
     masking = job.masking
-    assert masking is not None
     value_deviation, statistics_deviation = compute_deviations(masking, order)
     square = masking.guarantee.noise_correlation**2 if masking.guarantee else 0.0
     deviation = max(value_deviation * math.sqrt((1 + square) / (1 - square)), statistics_deviation)

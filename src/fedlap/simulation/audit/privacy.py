@@ -35,9 +35,7 @@ def check_masked_bytes(history: History) -> Iterator[Violation]:
         subject = f"the round {update.round} update of {update.client_id}"
         if update.defect:
             continue
-        if update.masking is None:
-            yield Violation("P5", f"{subject} is not masked")
-        elif update.masking.chi_squared > _MAX_CHI_SQUARED:
+        if update.masking.chi_squared > _MAX_CHI_SQUARED:
             yield Violation("P5", f"{subject} does not look random")
         elif update.masking.mask_bytes in mask_samples:
             yield Violation("P5", f"{subject} repeats the mask of another update")
@@ -60,7 +58,6 @@ def check_releases(ledger: Ledger, history: History) -> Iterator[Violation]:
             yield Violation(MISSING_EVIDENCE, f"no key holder recorded the release of round {number}")
         elif digests != set(releases[number].update_digests):
             yield Violation("P5", f"version {number} lists other updates than the round's release")
-    assert ledger.job.masking is not None
     senders = {digest[:SHORT_DIGEST_LENGTH]: client_id for client_id, digest in ledger.updates}
     for number, release in releases.items():
         # Other checks report unknown updates. Several updates of one phone count as one.

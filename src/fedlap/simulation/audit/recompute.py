@@ -23,7 +23,7 @@ from fedlap.simulation.audit.evaluation import check_evaluation
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation
 from fedlap.simulation.audit.round_sums import RoundInput, RoundSums, sum_round
 from fedlap.simulation.audit.sampling import MAX_SMALL_BLOCK_PARAMETERS
-from fedlap.simulation.audit.unmasking import RoundMeans, Unmasker
+from fedlap.simulation.audit.unmasking import Unmasker
 from fedlap.simulation.history import (
     EvaluationPublished,
     MaskSumServed,
@@ -51,7 +51,7 @@ class Recomputation(AbstractContextManager["Recomputation"]):
         }
         installs = history.get_records(VersionInstalled)
         self._last_installed_version = max((item.version for item in installs), default=0)
-        self._unmasker = ledger.job.masking and Unmasker(ledger.job, history.get_records(MaskSumServed))
+        self._unmasker = Unmasker(ledger.job, history.get_records(MaskSumServed))
         self._published = history.get_records(EvaluationPublished)
         self._masters: dict[int, NDArray[np.float32]] = {}
         self._inputs = [_plan_round(ledger, history, *item) for item in ledger.list_rounds()]
@@ -75,7 +75,7 @@ class Recomputation(AbstractContextManager["Recomputation"]):
             if result.findings or len(source.updates) < max(len(contributors.contributions), 1):
                 unknown_blocks.add(block)
                 continue
-            means = self._compute_means(number, source, result)
+            means = self._unmasker.unmask_round(number, source, result)
             yield from means.findings
             if self._ledger.job.spec.kind == "evaluation":
                 if self._published and means.set_noise is not None:
@@ -90,24 +90,13 @@ class Recomputation(AbstractContextManager["Recomputation"]):
                 yield finding
                 if finding.promise != MISSING_EVIDENCE:
                     unknown_blocks.add(block)
-        if self._unmasker:
-            yield from self._unmasker.check_statistics()
-
-    def _compute_means(self, number: int, source: RoundInput, result: RoundSums) -> RoundMeans:
-        if self._unmasker:
-            return self._unmasker.unmask_round(number, source, result)
-        job = source.job
-        fraction_bits = arithmetic.compute_fraction_bits(job.max_update_weight, job.max_update_magnitude)
-        mean = arithmetic.compute_mean(
-            result.sums, sum(item.weight for item in source.updates), fraction_bits
-        )
-        return RoundMeans(mean, mean)
+        yield from self._unmasker.check_statistics()
 
     def _record_error(self, source: RoundInput, result: RoundSums, mean: NDArray[np.float32]) -> None:
         order, words = source.order, source.order.list_words(source.order.error_chunks)
         words = words[order.find_indices(words) < source.parameter_count]
         mean, exact_mean = mean[order.list_words(source.chunks).searchsorted(words)], result.exact_mean
-        stops = np.unique([order.stripe_stops[item.width - 1] for item in source.updates if item.masking])
+        stops = np.unique([order.stripe_stops[item.width - 1] for item in source.updates])
         groups = stops.searchsorted(words, "right")
         products, squares = np.bincount(groups, mean * exact_mean), np.bincount(groups, mean * mean)
         factors = np.maximum(products, 0) / np.where(squares > 0, squares, 1)
@@ -140,7 +129,7 @@ class Recomputation(AbstractContextManager["Recomputation"]):
             )
             dither = arithmetic.compute_dither(order.find_positions(indices), initial_digest, widths)
             master = np.where(widths > 0, master + dither, master)
-        vector_factor = job.masking.vector_rate_factor if job.masking else 1.0
+        vector_factor = job.masking.vector_rate_factor
         factors = (
             vector_factor if len(item.shape) < 2 else item.rate_factor if job.guarantee else 1.0
             for item in tensors
@@ -177,7 +166,7 @@ def _plan_round(
     is_synthetic = not get_payload_directory(history.directory).exists()
     return RoundInput(
         *(job, ledger.descriptor_text),
-        updates=[update for update in updates if (update.masking is None) == (job.masking is None)],
+        updates=updates,
         parameter_count=parameter_count,
         is_sampled=is_synthetic and parameter_count > MAX_SMALL_BLOCK_PARAMETERS,
         payload_directory=get_payload_directory(history.directory),

@@ -1,7 +1,6 @@
 """The exact sums of one round's listed updates.
 
-A synthetic update is generated again: the audit rounds a masked one itself, and a plain one must encode to
-the digest that was sent. A real update is read from its stored payload.
+A synthetic update is generated again, and the audit rounds it itself. A real one is read from its payload.
 """
 
 import itertools
@@ -14,7 +13,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from fedlap.simulation.audit import arithmetic, masking
+from fedlap.simulation.audit import masking
 from fedlap.simulation.audit.arithmetic import CHUNK_PARAMETERS
 from fedlap.simulation.audit.documents import JobDocument
 from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Violation
@@ -38,7 +37,7 @@ class RoundInput:
 
     @property
     def order(self) -> UploadOrder:
-        return get_upload_order(self.parameter_count, self.job.masking and self.job.masking.max_stripes)
+        return get_upload_order(self.parameter_count, self.job.masking.max_stripes)
 
     @property
     def chunks(self) -> Sequence[int]:
@@ -48,7 +47,7 @@ class RoundInput:
 @dataclass
 class RoundSums:
     sums: NDArray[np.int64]
-    """Of the fixed-point terms of plain updates, or of the levels of masked ones."""
+    """Of the levels."""
     mask_sums: NDArray[np.uint32]
     """Of the leading sums, and then of those of `sums`."""
     exact_mean: NDArray[np.float64]
@@ -75,7 +74,6 @@ class _RoundAdder:
 
     def add_updates(self) -> None:
         source, result = self._source, self.result
-        total_weight = sum(1 if update.masking else update.weight for update in source.updates)
         for update in source.updates:
             payload = None
             if update.seed is not None:
@@ -91,16 +89,16 @@ class _RoundAdder:
                 )
                 return
             mean_square = float(np.einsum("i,i", values, values)) / values.size
-            if (parameters := source.job.masking) and parameters.guarantee:
+            if (parameters := source.job.masking).guarantee:
                 rms = masking.get_norm_share(update) * parameters.clip_level * parameters.scale
                 rms /= masking.get_divisor(source.job)
                 factor = rms / math.sqrt(mean_square or 1)
                 result.mean_square = (math.sqrt(result.mean_square) + rms) ** 2
             else:
-                factor = (1 if update.masking else update.weight) / total_weight
+                factor = 1 / len(source.updates)
                 result.mean_square += mean_square / len(source.updates)
             result.exact_mean += values * np.float32(factor)
-            (self._add_masked_update if update.masking else self._add_plain_update)(update, chunks, payload)
+            self._add_update(update, chunks, payload)
 
     def _generate_chunks(self, update: UpdateCreated) -> dict[int, NDArray[np.float32]]:
         recipe = synthetic.restore_recipe(update, self._order.word_count, self._source.job.spec.local_steps)
@@ -110,11 +108,10 @@ class _RoundAdder:
             chunks[self._source.chunks[index]][offset:][: self._padding.size] = 0
         return chunks
 
-    def _add_masked_update(
+    def _add_update(
         self, update: UpdateCreated, chunks: dict[int, NDArray[np.float32]], payload: bytes | None
     ) -> None:
         parameters, result = self._source.job.masking, self.result
-        assert parameters is not None
         reader, word_count = (
             masking.LevelReader(update, parameters),
             self._order.stripe_stops[update.width - 1],
@@ -137,29 +134,6 @@ class _RoundAdder:
         max_rms = masking.get_norm_share(update) * parameters.clip_level
         if square_sum > max_rms**2 * self._order.value_count * (1 + _NORM_TOLERANCE):
             result.findings.append(Violation("P6", f"{_describe_payload(update)} exceeds the clipping norm"))
-
-    def _add_plain_update(
-        self, update: UpdateCreated, chunks: dict[int, NDArray[np.float32]], payload: bytes | None
-    ) -> None:
-        source, job = self._source, self._source.job
-        if payload is None:
-            encoder = synthetic.restore_plain_encoder(source.descriptor_text, update)
-            parts = [encoder.encode_chunk(chunk, values) for chunk, values in chunks.items()]
-            payload = b"".join([encoder.prefix, *parts])
-        header = arithmetic.Header(
-            update.width, source.parameter_count, update.step_count, update.weight, update.base_digest
-        )
-        has_digest = source.is_sampled or _compute_update_digest(payload) == update.digest
-        if not has_digest or arithmetic.read_header(payload) != header:
-            self.result.findings.append(
-                Violation("P2", f"{_describe_payload(update)} differs from its record")
-            )
-            return
-        fraction_bits = arithmetic.compute_fraction_bits(job.max_update_weight, job.max_update_magnitude)
-        for index in range(len(source.chunks)):
-            sums = self.result.sums[index * CHUNK_PARAMETERS :][:CHUNK_PARAMETERS]
-            data = arithmetic.slice_chunk(payload, update.width, index)
-            arithmetic.add_chunk(sums, data, update.width, update.weight, fraction_bits)
 
 
 def sum_round(source: RoundInput) -> RoundSums:

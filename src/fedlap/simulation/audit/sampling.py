@@ -17,20 +17,18 @@ _STRIPE_COUNT, _RUN_PARAMETERS = 256, 64
 
 
 class UploadOrder:
-    """The value words of a complete update. A plain one, whose stripe_count is None, has block order."""
+    """The value words of a complete update."""
 
-    def __init__(self, parameter_count: int, stripe_count: int | None) -> None:
+    def __init__(self, parameter_count: int, stripe_count: int) -> None:
         self.parameter_count = parameter_count
         runs = np.arange(-(-parameter_count // _RUN_PARAMETERS))
         stripes = (159 * runs + runs // _STRIPE_COUNT) % _STRIPE_COUNT
-        self._is_trained = stripes < (stripe_count or _STRIPE_COUNT)
+        self._is_trained = stripes < stripe_count
         self._runs = runs[self._is_trained]
         self.stripe_stops = np.cumsum(np.bincount(stripes, minlength=_STRIPE_COUNT)) * _RUN_PARAMETERS
         """For each stripe, the number of words up to its end."""
-        self.word_count = parameter_count
-        if stripe_count is not None:
-            self._runs = self._runs[np.argsort(stripes[self._runs], kind="stable")]
-            self.word_count = int(self.stripe_stops[stripe_count - 1])
+        self._runs = self._runs[np.argsort(stripes[self._runs], kind="stable")]
+        self.word_count = int(self.stripe_stops[stripe_count - 1])
         self.value_count = int(
             np.minimum(parameter_count - self._runs * _RUN_PARAMETERS, _RUN_PARAMETERS).sum()
         )
@@ -72,5 +70,5 @@ class UploadOrder:
 
 
 @functools.lru_cache(4)
-def get_upload_order(parameter_count: int, stripe_count: int | None) -> UploadOrder:
+def get_upload_order(parameter_count: int, stripe_count: int) -> UploadOrder:
     return UploadOrder(parameter_count, stripe_count)

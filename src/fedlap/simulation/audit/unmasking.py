@@ -29,10 +29,9 @@ class RoundMeans:
 
 
 class Unmasker:
-    """Takes the rounds of a masked job in order."""
+    """Takes the rounds of a job in order."""
 
     def __init__(self, job: JobDocument, replies: Sequence[MaskSumServed]) -> None:
-        assert job.masking is not None
         self._job, self._masking = job, job.masking
         self._noise_checker = NoiseChecker(job)
         self._statistics_noise: list[Noise] = []

@@ -65,7 +65,7 @@ def describe_outcome(scenario: Scenario, report: Report, output_directory: Path)
         f"Time ratio:    {report.time_ratio:.2f} (wall-clock time / training time; {comparison})\n"
         f"               {solo_ratio:.2f} (against one client that has the machine to itself)\n"
         f"Counted work:  {report.counted_work:.0%}, with {len(report.violations)} audit violations\n"
-        f"Updates:       {'masked, so servers saw only sums' if report.secure_aggregation else 'plain'}\n"
+        "Updates:       masked, so servers saw only sums\n"
         "Noise:         none in a demo, so the model can reveal a client's text; production has epsilon 8\n"
         f"Report:        {run.report_path.with_suffix('.html')}\n"
         f"Model:         {run.model_directory}\n\n"

@@ -3,9 +3,10 @@
 import time
 from pathlib import Path
 
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
 from fedlap.aggregation.masking.masked_format import get_sum_offset
-from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata
+from fedlap.aggregation.schemes.scheme import UpdateMetadata
 from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.codec.kernels import Buffer, Floats
@@ -20,19 +21,17 @@ class Encoding:
     """How a payload was made. `leading_bytes` has its prefix and at least one chunk."""
 
     def __init__(
-        self, encoder: UpdateEncoder, secret: bytes, leading_bytes: Buffer, seed: int | None = None
+        self, encoder: MaskedEncoder, secret: bytes, leading_bytes: Buffer, seed: int | None = None
     ) -> None:
         self.encoder, self.secret, self.seed = encoder, secret, seed
-        self.masking = None
-        if isinstance(encoder, MaskedEncoder):
-            self.masking = UpdateMasking(
-                encoder.header.time_share,
-                encoder.levels_per_unit,
-                compute_chi_squared(bytes(leading_bytes[:SAMPLE_STOP])),
-                bytes(leading_bytes[get_sum_offset(0, encoder.header.ring_bits) :][:_MASK_BYTE_COUNT]),
-                encoder.header.norm_factor,
-                encoder.set_index,
-            )
+        self.masking = UpdateMasking(
+            encoder.header.time_share,
+            encoder.levels_per_unit,
+            compute_chi_squared(bytes(leading_bytes[:SAMPLE_STOP])),
+            bytes(leading_bytes[get_sum_offset(0, encoder.header.ring_bits) :][:_MASK_BYTE_COUNT]),
+            encoder.header.norm_factor,
+            encoder.set_index,
+        )
 
 
 class PayloadArchive:
@@ -46,7 +45,7 @@ class PayloadArchive:
     def encode_update(
         self,
         order: UploadOrder,
-        scheme: AggregationScheme,
+        scheme: MaskedScheme,
         metadata: UpdateMetadata,
         secret: bytes,
         delta: Floats,
@@ -67,10 +66,6 @@ class PayloadArchive:
 def describe_update(
     client_id: str, metadata: UpdateMetadata, payload: UpdatePayload, encoding: Encoding
 ) -> UpdateCreated:
-    statistics = vars(metadata.statistics)
-    if encoding.masking:
-        difference = metadata.statistics.loss_difference
-        statistics = {} if difference is None else {"loss_difference": difference}
     return UpdateCreated(
         *(time.time(), client_id, metadata.terms.round, payload.digest, metadata.terms.base_digest),
         *(metadata.width, payload.size_bytes, metadata.step_count, metadata.weight),
@@ -78,5 +73,5 @@ def describe_update(
         masking=encoding.masking,
         seed=encoding.seed,
         token_share=metadata.statistics.token_share,
-        statistics=statistics,
+        loss_difference=metadata.statistics.loss_difference,
     )

@@ -10,6 +10,7 @@ from fedlap.client.interfaces import ClientRecord, Download, DownloadSink, Pendi
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.manifest import Manifest, ManifestChain
+from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.simulation.fleet.shared_blobs import SharedBlobs
 
 _ROLLBACK_INSTALL_COUNT = 4
@@ -30,14 +31,14 @@ class _SharingChain(ManifestChain):
         super().append_manifest(manifest_bytes)
         entry = (self.digests[-1], self.manifests[-1])
         self.digests[-1], self.manifests[-1] = _manifests.setdefault(entry[0], entry)
-        if (change := entry[1].change) and self.descriptor.masking:
+        if change := entry[1].change:
             _stripe_counts[entry[1].blocks[change.block]] = self.descriptor.stripe_count
         return self.manifests[-1]
 
 
 _manifests: dict[str, tuple[str, Manifest]] = {}
 _stripe_counts: dict[str, int] = {}
-"""By the digest of a masked job's revision: the job's stripes, which determine the audit's samples."""
+"""By the digest of a revision: the job's stripes, which determine the audit's samples."""
 _create_empty_chain = functools.cache(_SharingChain)
 
 
@@ -165,7 +166,7 @@ class _MemorySink:
             if source is not None and not self._store.is_intact(source):
                 raise IntegrityError(f"revision {source}, the source of the patch, is missing or corrupt")
             await self._store.blobs.verify_body(
-                self.download, self._body, _stripe_counts.get(self.download.digest)
+                self.download, self._body, _stripe_counts.get(self.download.digest, STRIPE_COUNT)
             )
         except IntegrityError:
             await self.discard()

@@ -14,18 +14,13 @@ from fedlap.aggregation.masking.masked_format import (
 )
 from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.client.interfaces import UpdatePayload
-from fedlap.codec.update import HEADER_SIZE_BYTES, encode_header, parse_header
 from fedlap.simulation.history import Defect
 
 _READ_SIZE_BYTES = 256 * 1024
-# The first value after the header is a bfloat16 at every bit width: a scale or a plain value.
-_FIRST_VALUES = {"nan": b"\xc0\x7f", "norm": b"\x49\x71"}
-_HUGE_WEIGHT = 2**40
 _HUGE_TIME_SHARE = 2**31
 _RANDOM_VALUE_SHARE = 0.05
 
-PLAIN_DEFECTS: tuple[Defect, ...] = ("nan", "norm", "weight", "length", "base")
-MASKED_DEFECTS: tuple[Defect, ...] = ("random_values", "envelope", "weight", "length", "base")
+DEFECTS: tuple[Defect, ...] = ("random_values", "envelope", "weight", "length", "base")
 
 
 class CutPayload:
@@ -71,16 +66,7 @@ class DefectivePayload:
         return await self.payload.read(offset, min(length, self.size_bytes - offset))
 
 
-async def _create_plain_prefix(payload: UpdatePayload, defect: Defect) -> bytes:
-    header = parse_header(await payload.read(0, HEADER_SIZE_BYTES))
-    if defect == "weight":
-        header = dataclasses.replace(header, weight=_HUGE_WEIGHT)
-    elif defect == "base":
-        header = dataclasses.replace(header, base_digest=header.base_digest[::-1])
-    return encode_header(header) + _FIRST_VALUES.get(defect, b"")
-
-
-async def _create_masked_prefix(payload: UpdatePayload, defect: Defect) -> bytes:
+async def _create_prefix(payload: UpdatePayload, defect: Defect) -> bytes:
     header = MaskedHeader.parse(await payload.read(0, PREFIX_SIZE_BYTES))
     if defect == "envelope":
         return header.encode() + secrets.token_bytes(PREFIX_SIZE_BYTES - len(header.encode()))
@@ -95,11 +81,9 @@ async def _create_masked_prefix(payload: UpdatePayload, defect: Defect) -> bytes
     return header.encode()
 
 
-async def create_defective_payload(
-    payload: UpdatePayload, defect: Defect, is_masked: bool
-) -> DefectivePayload:
+async def create_defective_payload(payload: UpdatePayload, defect: Defect) -> DefectivePayload:
     """Return a copy of `payload` with `defect` and with a matching digest."""
-    prefix = await (_create_masked_prefix if is_masked else _create_plain_prefix)(payload, defect)
+    prefix = await _create_prefix(payload, defect)
     result = DefectivePayload(payload, prefix, payload.size_bytes - (defect == "length"))
     hasher = UpdateHasher(result.size_bytes)
     async for data in iterate_payload(result):

@@ -13,7 +13,8 @@ from weakref import WeakSet
 
 import msgspec
 
-from fedlap.aggregation.schemes.scheme import UpdateEncoder, UpdateMetadata
+from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
+from fedlap.aggregation.schemes.scheme import UpdateMetadata
 from fedlap.client import events
 from fedlap.client.client import Client
 from fedlap.client.compute.payload import MemoryPayload
@@ -29,12 +30,7 @@ from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.simulation.fleet.devices import Device
 from fedlap.simulation.fleet.evidence import Encoding, describe_update
 from fedlap.simulation.fleet.link import PhoneHttpClient
-from fedlap.simulation.fleet.misbehaviour import (
-    MASKED_DEFECTS,
-    PLAIN_DEFECTS,
-    CutPayload,
-    create_defective_payload,
-)
+from fedlap.simulation.fleet.misbehaviour import DEFECTS, CutPayload, create_defective_payload
 from fedlap.simulation.fleet.recorder import Recorder
 from fedlap.simulation.fleet.spec import PhoneSpec, WorkerSpec
 from fedlap.simulation.history import LateDeliveryPlanned, TimedRecord, UpdateCreated
@@ -68,7 +64,7 @@ class PhoneContext:
     load_fault: tuple[int, float] | None = None
     """The index of a hang_load fault, and its duration, which begins with the next load_model."""
     load_hung_until: float | None = None
-    encoders: dict[int, tuple[UpdateEncoder, bytes]] = dataclasses.field(default_factory=dict)
+    encoders: dict[int, tuple[MaskedEncoder, bytes]] = dataclasses.field(default_factory=dict)
     """By round, the last encoder that was created, and its secret."""
 
 
@@ -197,8 +193,8 @@ class Session:
         return dataclasses.replace(update, payload=payload)
 
     async def _add_defect(self, update: PendingUpdate, record: UpdateCreated) -> PendingUpdate:
-        defect = self._generator.choice(MASKED_DEFECTS if record.masking else PLAIN_DEFECTS)
-        payload = await create_defective_payload(update.payload, defect, record.masking is not None)
+        defect = self._generator.choice(DEFECTS)
+        payload = await create_defective_payload(update.payload, defect)
         self._recorder.write_record(
             msgspec.structs.replace(
                 record, digest=payload.digest, size_bytes=payload.size_bytes, defect=defect
@@ -252,7 +248,7 @@ class _InterceptedLearner:
     async def train_round(self, plan: RoundPlan) -> TrainedRound | PendingRound:
         scheme, encoders = plan.scheme, self._context.encoders
 
-        def create_encoder(metadata: UpdateMetadata, secret: bytes) -> UpdateEncoder:
+        def create_encoder(metadata: UpdateMetadata, secret: bytes) -> MaskedEncoder:
             encoder = type(scheme).create_encoder(scheme, metadata, secret)
             encoders[metadata.terms.round] = encoder, secret
             return encoder

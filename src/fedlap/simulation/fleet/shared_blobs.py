@@ -84,10 +84,10 @@ class SharedBlobs:
         """Stop sharing the body of `download`, which may be the faulty copy."""
         self._shared_bodies.pop(download, None)
 
-    async def verify_body(self, download: Download, body: DownloadBody, stripe_count: int | None) -> None:
+    async def verify_body(self, download: Download, body: DownloadBody, stripe_count: int) -> None:
         """Decode the complete `body` and keep the blob. Raise IntegrityError unless its digest matches."""
         if body.verification is None:
-            value_count = download.parameter_count * (stripe_count or STRIPE_COUNT) // STRIPE_COUNT
+            value_count = download.parameter_count * stripe_count // STRIPE_COUNT
             add_blob = functools.partial(self._add_blob, download, body.data, stripe_count)
             body.verification = start_computation(max(value_count, len(body.data)), add_blob)
         await asyncio.shield(body.verification)
@@ -96,7 +96,7 @@ class SharedBlobs:
         directory = self._initial_directory if digest in self.initial_digests else self._directory
         return np.asarray(np.memmap(directory / digest, np.uint8, "r"))
 
-    def _add_blob(self, download: Download, body: bytearray, stripe_count: int | None) -> None:
+    def _add_blob(self, download: Download, body: bytearray, stripe_count: int) -> None:
         is_large = download.parameter_count > MAX_SMALL_BLOCK_PARAMETERS
         identity = (download, compute_digest(body) if is_large else "")
         if identity in self._decoded_bodies:

@@ -142,12 +142,12 @@ class SyntheticLearner:
 
     def _generate_update(self, plan: RoundPlan, metadata: UpdateMetadata) -> _GeneratedUpdate:
         job, trained = self._job, get_block_values(self._job, plan.block)
-        word_count = trained.count_words(trained.stripe_count) if job.masking else trained.count
+        word_count = trained.count_words(trained.stripe_count)
         step_share = metadata.step_count / job.spec.local_steps
         recipe = UpdateRecipe(self._worker.seed, self._phone.client_id, plan.round, word_count, step_share)
         delta = None
         if trained.parameter_count <= MAX_SMALL_BLOCK_PARAMETERS:
-            delta = recipe.generate_delta(trained if job.masking else None)
+            delta = recipe.generate_delta(trained)
             if job.spec.overlap:
                 self._compute_provisional_block(plan.block, delta)
         start_seconds = time.thread_time()

@@ -11,7 +11,8 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
 
-from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateMetadata
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import UpdateMetadata
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, UpdatePayload
 from fedlap.client.store.disk_store import DiskStore
@@ -51,8 +52,7 @@ class _ArchivingLearner(TrainerLearner):
     archive: PayloadArchive
 
     async def train_round(self, plan: RoundPlan) -> Any:
-        masking = self._job.masking
-        order = get_upload_order(self._job.count_parameters(plan.round), masking and masking.max_stripes)
+        order = get_upload_order(self._job.count_parameters(plan.round), self._job.stripe_count)
 
         def create_encoder(metadata: UpdateMetadata, secret: bytes) -> SimpleNamespace:
             return SimpleNamespace(
@@ -61,7 +61,7 @@ class _ArchivingLearner(TrainerLearner):
                 )
             )
 
-        scheme = cast(AggregationScheme, SimpleNamespace(create_encoder=create_encoder))
+        scheme = cast(MaskedScheme, SimpleNamespace(create_encoder=create_encoder))
         return await super().train_round(dataclasses.replace(plan, scheme=scheme))
 
 

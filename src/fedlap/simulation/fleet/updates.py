@@ -6,19 +6,14 @@ import math
 import secrets
 from dataclasses import dataclass
 
-import msgspec
 import numpy as np
 
-from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
-from fedlap.aggregation.schemes.scheme import AggregationScheme, UpdateEncoder, UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import UpdateMetadata
 from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.codec.kernels import Floats, Integers
 from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues, get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
-from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.statistics import ClientStatistics
 from fedlap.simulation.fleet.evidence import Encoding
 from fedlap.simulation.history import UpdateCreated
 from fedlap.simulation.scenario import (
@@ -57,13 +52,11 @@ class UpdateRecipe:
             values *= np.float32(self.step_share)
         return values
 
-    def generate_delta(self, trained: TrainedValues | None = None) -> Floats:
-        """Return the `trained` values of a masked job in block order, or those of a plain job."""
+    def generate_delta(self, trained: TrainedValues) -> Floats:
+        """Return the `trained` values in block order."""
         words = np.empty(self.word_count, np.float32)
         for chunk, start in enumerate(range(0, self.word_count, UPDATE_CHUNK_PARAMETERS)):
             self.generate_chunk(chunk, words[start:][:UPDATE_CHUNK_PARAMETERS])
-        if trained is None:
-            return words
         runs = words.reshape(-1, RUN_PARAMETERS).take(_list_upload_positions(trained), axis=0)
         return runs.reshape(-1)[: trained.count]
 
@@ -89,27 +82,25 @@ class SyntheticPayload:
     """
 
     def __init__(
-        self, scheme: AggregationScheme, metadata: UpdateMetadata, recipe: UpdateRecipe, delta: Floats | None
+        self, scheme: MaskedScheme, metadata: UpdateMetadata, recipe: UpdateRecipe, delta: Floats | None
     ) -> None:
         secret = secrets.token_bytes(32)
         self._recipe, self._encoder = recipe, scheme.create_encoder(metadata, secret)
-        self.size_bytes, self._word_count = self._encoder.size_bytes, recipe.word_count
+        header = self._encoder.header
+        self.size_bytes, self._word_count = self._encoder.size_bytes, header.value_word_count
         self._padding_words: Integers = np.zeros(0, np.int64)
         """The words that encode_update has set to zero."""
-        if isinstance(self._encoder, MaskedEncoder):
-            header = self._encoder.header
-            self._word_count = header.value_word_count
-            if delta is not None:
-                self._padding_words = _list_padding_words(header.parameter_count, header.stripe_count)
-            # encode_update measures the norm. That of a large synthetic update is known.
-            rms = _RMS_MARGIN * SYNTHETIC_UPDATE_RMS * recipe.step_share
-            self._encoder.set_norm(rms * math.sqrt(self._word_count))
+        if delta is not None:
+            self._padding_words = _list_padding_words(header.parameter_count, header.stripe_count)
+        # encode_update measures the norm. That of a large synthetic update is known.
+        rms = _RMS_MARGIN * SYNTHETIC_UPDATE_RMS * recipe.step_share
+        self._encoder.set_norm(rms * math.sqrt(self._word_count))
         self._chunk_count = -(-self._word_count // UPDATE_CHUNK_PARAMETERS)
         hasher = UpdateHasher(self.size_bytes)
         if delta is not None:
             leading_bytes = self._encoder.encode_update(delta)
             hasher.feed(leading_bytes)
-        elif isinstance(self._encoder, MaskedEncoder) and self._encoder.header.commitment:
+        elif header.commitment:
             leading_bytes = bytearray(self._encoder.prefix)
             for chunk in range(self._chunk_count):
                 leading_bytes += self._encode_chunk(chunk)
@@ -151,23 +142,6 @@ def restore_recipe(update: UpdateCreated, word_count: int, local_steps: int) -> 
     assert update.seed is not None, "the record of a real update has no recipe"
     step_share = update.step_count / local_steps
     return UpdateRecipe(update.seed, update.client_id, update.round, word_count, step_share)
-
-
-def restore_plain_encoder(descriptor_text: str, update: UpdateCreated) -> UpdateEncoder:
-    terms = UpdateTerms(round=update.round, base_digest=update.base_digest)
-    metadata = UpdateMetadata(
-        terms=terms,
-        width=update.width,
-        step_count=update.step_count,
-        weight=update.weight,
-        statistics=msgspec.convert(update.statistics, ClientStatistics),
-    )
-    return _create_plain_scheme(descriptor_text).create_encoder(metadata, update.secret)
-
-
-@functools.lru_cache(1)
-def _create_plain_scheme(descriptor_text: str) -> AggregationScheme:
-    return create_scheme(decode_message(descriptor_text, JobDescriptor), "")
 
 
 @functools.cache

@@ -39,7 +39,7 @@ class Client:
         self._session = self._version = self._last_round = self.contributed_rounds = 0
         self._usable_at = self._base_usable_at = self._uplink_free_at = self._unfinished_seconds = 0.0
         self._is_loaded = self._is_training = self.is_stopped = self._knows_job = self.is_invited = False
-        self._pacer = Pacer(service.descriptor, service.scheme)
+        self._pacer = Pacer(service.descriptor)
         self._times: RoundTimes | None = None
         guarantee = service.descriptor.guarantee
         self.allowance = (
@@ -115,7 +115,7 @@ class Client:
         if session in (None, self._session):
             self._stop_session()
             self.is_stopped, self._is_loaded = True, False
-            self._pacer = Pacer(self._service.descriptor, self._service.scheme)
+            self._pacer = Pacer(self._service.descriptor)
             self._clock.call_at(self._clock.now + duration_seconds, self._restart_process)
 
     def _restart_process(self) -> None:
@@ -135,7 +135,7 @@ class Client:
         if self.is_invited:
             self._service.report_client(self)
         self._stop_session()
-        self._pacer = Pacer(self._service.descriptor, self._service.scheme)
+        self._pacer = Pacer(self._service.descriptor)
         self._check_in(self._session)
 
     def _stop_session(self) -> None:

@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 
-from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.coordinator.scheduling.round_machine import RoundMachine
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.job import JobDescriptor
@@ -15,7 +14,6 @@ from fedlap.simulation.scenario.plan import RunPlan
 
 
 def create_plan(scenario: Scenario, block_cost_spread: float) -> tuple[RunPlan, JobDescriptor]:
-    """Return the plan of a run with secure aggregation, unless the scenario turns it off."""
     count, size = scenario.model.block_count, scenario.model.block_parameters
     layout = ModelLayout(
         "model", "bfloat16", 0.02, (BlockLayout("b", size, (TensorLayout("w", (size,)),)),) * count
@@ -34,10 +32,7 @@ def create_plan(scenario: Scenario, block_cost_spread: float) -> tuple[RunPlan, 
         servers=(),
         worker_host_indices=(0,) * (scenario.fleet.population // 1000 + 1),
     )
-    descriptor = plan.create_job_descriptor()
-    if scenario.job.get("secure_aggregation", True):
-        descriptor = add_masking(descriptor, scenario.create_policy(), BLANK_KEY, scenario.fleet.population)
-    return plan, descriptor
+    return plan, plan.create_job_descriptor()
 
 
 def create_record(descriptor: JobDescriptor) -> JobRecord:

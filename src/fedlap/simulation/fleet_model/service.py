@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregator.check_in.retry_schedule import RetrySchedule
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
@@ -72,7 +72,7 @@ class Service:
         plan, scenario_descriptor = create_plan(scenario, assumptions.block_cost_spread)
         self.descriptor = descriptor or scenario_descriptor
         self.block_seconds, self.job = plan.block_train_seconds, create_record(self.descriptor)
-        self.scheme = create_scheme(self.descriptor, "0" * 64)
+        self.scheme = MaskedScheme(self.descriptor, "0" * 64)
         parameter_count = scenario.model.block_parameters
         trained_share = self.descriptor.stripe_count / STRIPE_COUNT
         self.patch_bytes = assumptions.patch_bits * trained_share * parameter_count / 8

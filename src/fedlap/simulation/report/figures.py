@@ -10,7 +10,7 @@ import numpy as np
 
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.simulation.audit.checks import AuditResult
-from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Ledger, Violation, find_announcements
+from fedlap.simulation.audit.ledger import MISSING_EVIDENCE, Violation, find_announcements
 from fedlap.simulation.history import (
     BlockResynced,
     DownloadFinished,
@@ -77,7 +77,6 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     round_seconds: Percentiles
     commit_seconds: Percentiles
     commit_step_seconds: dict[str, Percentiles]
-    secure_aggregation: bool
     privacy_epsilon: float | None
     aggregation_error: float | None
     rescaled_aggregation_error: float | None
@@ -183,7 +182,6 @@ def create_report(
         round_seconds=_compute_percentiles([period.seconds for period in periods]),
         commit_seconds=_compute_percentiles(commit_seconds),
         commit_step_seconds=_measure_commit_steps(summaries, announcements),
-        secure_aggregation=_is_masked(audit.ledger),
         privacy_epsilon=guarantee.epsilon
         if (guarantee := audit.ledger and audit.ledger.job.guarantee)
         else None,
@@ -229,17 +227,6 @@ def create_report(
 def list_lost_hosts(plan: RunPlan, history: History) -> list[int]:
     finished_indices = {record.host_index for record in history.get_records(HostFinished)}
     return [index for index in range(len(plan.host_addresses)) if index not in finished_indices]
-
-
-def _is_masked(ledger: Ledger | None) -> bool:
-    """Return whether the job is masked, and no counted update is known to be plain."""
-    if ledger is None or ledger.job.masking is None:
-        return False
-    plain_keys = {key for key, update in ledger.updates.items() if update.masking is None}
-    rounds = ledger.list_rounds()
-    return plain_keys.isdisjoint(
-        (item.client_id, item.digest) for _, listed in rounds for item in listed.contributions
-    )
 
 
 def _measure_commit_steps(

@@ -35,7 +35,6 @@ FIGURES = {
     "commit_seconds": "From the end of a round's uploads until a client sees its version.",
     "commit_step_seconds": "The steps from a round's deadline to its announcement.",
     "privacy_epsilon": "A private job's epsilon for each client, at a delta of at most 1e-6.",
-    "secure_aggregation": "Whether every counted update was masked.",
     "aggregation_error": "RMS error of the committed mean, without noise / the RMS of one update.",
     "rescaled_aggregation_error": "The same, without the smaller scale of stripes that slow clients omit.",
     "mean_upload_bits": "Bits per parameter of an update.",

@@ -78,8 +78,7 @@ def _render_headline(report: Report, plan: RunPlan, figures: dict[str, object], 
         f"{report.rounds_committed:,} of {plan.scenario.rounds:,} rounds, "
         f"each with {fleet.clients_per_round:,} of {fleet.population:,} clients. "
         f"A client trains for T = {report.train_seconds:.3g} s a round. "
-        f"Updates are {'masked' if report.secure_aggregation else 'not masked'}, "
-        f"and links are {'shaped' if report.shaping == 'tc' else 'not shaped'}."
+        f"Links are {'shaped' if report.shaping == 'tc' else 'not shaped'}."
     )
     answers = "".join(
         f"<div><h3>{key}</h3><b>{_format_value(key, figures[key])}</b><p>{FIGURES[key]}</p></div>"

@@ -241,8 +241,7 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
             keys.pop("start_round", None)
         defaults: dict[str, Any] = {"seed": self.seed + self.list_job_ids().index(job_id)}
         if self.is_synthetic:
-            # A plain job's default server rate would make the patches of a long scenario smaller.
-            defaults |= {"update_rms": SYNTHETIC_UPDATE_RMS, "server_learning_rate": 1.0}
+            defaults |= {"update_rms": SYNTHETIC_UPDATE_RMS}
         if keys.get("kind") == "evaluation":
             defaults |= {"baseline": f"{JOB_ID}@0", "candidate": JOB_ID}
         spec = msgspec.convert(defaults | keys, WrittenJobSpec).get_spec()
@@ -259,8 +258,6 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
         for spec in specs:
             if float(spec.privacy_epsilon or 0) > policy.job_epsilon:
                 policy = msgspec.structs.replace(policy, max_epsilon=spec.privacy_epsilon)
-            if not spec.secure_aggregation:
-                policy = msgspec.structs.replace(policy, max_epsilon="inf", allow_plain_updates=True)
         return policy
 
     def _check_other_job(self, name: str, job_id: str) -> None:
@@ -277,8 +274,6 @@ class Scenario(_Table, frozen=True, omit_defaults=True):
     def _check_fault(self, index: int, fault: Fault) -> None:
         if fault.round > self.rounds:
             raise ValueError(f"faults[{index}].round ({fault.round}) exceeds rounds ({self.rounds})")
-        if fault.phase == "release" and not self.create_job_spec().secure_aggregation:
-            raise ValueError(f'faults[{index}].phase = "release" needs job.secure_aggregation = true')
         target_count = {
             "leader": 1,
             "key_holder": 1,

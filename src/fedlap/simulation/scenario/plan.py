@@ -200,11 +200,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
 def create_job_descriptor(scenario: Scenario, model: ImportedModel, job_id: str = JOB_ID) -> JobDescriptor:
     """Return the job as the service will plan it, apart from its key and its grid."""
     job = create_descriptor(job_id, scenario.create_job_spec(job_id), model.layout)
-    return (
-        add_masking(job, scenario.create_policy(), BLANK_KEY, scenario.fleet.population)
-        if job.spec.secure_aggregation
-        else job
-    )
+    return add_masking(job, scenario.create_policy(), BLANK_KEY, scenario.fleet.population)
 
 
 def get_client_id(phone_index: int) -> str:
