@@ -67,8 +67,9 @@ class Measurement:
     """The sum of the servers' peaks. For fedlap, the largest peak of each role times its node count."""
 
 
-def measure_flower(scenario: Scenario, directory: Path, flower_python: Path, api: str) -> Measurement:
-    arguments = [flower_run.__file__, flower_python, api, encode_message(scenario).decode(), directory]
+def measure_flower(scenario: Scenario, directory: Path, flower_python: Path, system: System) -> Measurement:
+    arguments = [flower_run.__file__, flower_python, system.flower_api, json.dumps(system.is_secure)]
+    arguments += [encode_message(scenario).decode(), directory]
     subprocess.run(
         [*get_isolation_command(), *_PID_ISOLATION_OPTIONS, sys.executable, *arguments], check=True
     )

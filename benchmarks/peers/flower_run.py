@@ -141,4 +141,5 @@ def is_server_listening() -> bool:
 
 
 if __name__ == "__main__":
-    run_flower(Path(sys.argv[1]), sys.argv[2], decode_message(sys.argv[3], Scenario), Path(sys.argv[4]))
+    is_secure, scenario = json.loads(sys.argv[3]), decode_message(sys.argv[4], Scenario)
+    run_flower(Path(sys.argv[1]), sys.argv[2], is_secure, scenario, Path(sys.argv[5]))

@@ -1,6 +1,6 @@
 // A device (docs/protocol.md): one loop keeps a check-in open, and another downloads, trains and uploads.
 
-import { randomInt } from "node:crypto";
+import { randomBytes, randomInt } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -13,7 +13,6 @@ import { Model } from "./model.mjs";
 import { findPolicyViolation, getTotalEpsilon } from "./policy.mjs";
 import { readRecord, writeRecord } from "./record.mjs";
 import { RequestError, Transport } from "./transport.mjs";
-import { encodeUpdate } from "./update.mjs";
 import { Upload } from "./upload.mjs";
 
 const RELEASE = "0.5.0";
@@ -57,7 +56,7 @@ export class Client extends EventEmitter {
   #uploadSeconds = 0;
   #credentialStatus;
 
-  /** `trainer` has `exampleCount` and `async trainStep(weights, { blocks, assignment, descriptor })`. */
+  /** `trainer` has `async trainStep(weights, { blocks, assignment, descriptor })`. */
   constructor(profile, trainer, ledgerPath, transport = new Transport(profile)) {
     super();
     this.clientId = JSON.parse(Buffer.from(profile.token.split(".")[1], "base64url")).sub;
@@ -89,7 +88,7 @@ export class Client extends EventEmitter {
 
   #applyPolicy(job) {
     job.violation = findPolicyViolation(job.chain.descriptor, this.#privacy);
-    const hasBudget = !job.violation && job.chain.descriptor.masking?.guarantee;
+    const hasBudget = !job.violation && job.chain.descriptor.masking.guarantee;
     const [totalEpsilon, clusterId] = [hasBudget && getTotalEpsilon(this.#privacy), this.#position?.cluster_id];
     if (hasBudget) this.#ledger ??= new Ledger(this.#ledgerPath);
     job.budget = hasBudget ? new Budget(this.#ledger, job.chain, totalEpsilon, clusterId) : null;
@@ -332,7 +331,7 @@ export class Client extends EventEmitter {
 
   async #trainRound(job, assignment) {
     const { descriptor } = job.chain;
-    const { local_steps: maxStepCount = 20, upload_bits: uploadBits = "auto" } = descriptor.spec;
+    const { local_steps: maxStepCount = 20 } = descriptor.spec;
     job.chain.requireDigest(assignment.base_version, assignment.base_digest);
     const blocks = await job.model.loadVersion(assignment.base_version);
     const startTime = getSeconds();
@@ -361,23 +360,16 @@ export class Client extends EventEmitter {
     job.trainedRounds.add(assignment.round); // After a failed charge the round is trained again.
     const { masking } = descriptor;
     const statistics = { trainLoss, shares: Array(3).fill(stepCount / maxStepCount) };
-    const header = { stepCount, baseDigest: assignment.base_digest, round: assignment.round, statistics };
-    let payload;
-    if (masking) {
-      const timeShare = Math.max(Math.round((16 * stepCount) / maxStepCount), 1);
-      const latest = this.#reply.assignments?.find((item) => item.round === assignment.round) ?? assignment;
-      const stripeCount = Math.min(Math.max(latest.max_stripes ?? Infinity, masking.min_stripes), masking.max_stripes);
-      Object.assign(header, { stripeCount, timeShare, normFactor });
-      payload = encodeMaskedUpdate(delta, header, job.chain, this.#privacy.credential);
-    } else {
-      header.bits = uploadBits === "auto" ? 4 : uploadBits;
-      header.weight = Math.min(this.#trainer.exampleCount, stepCount * (descriptor.spec.batch_size ?? 1));
-      payload = encodeUpdate(delta, header);
-    }
+    const timeShare = Math.max(Math.round((16 * stepCount) / maxStepCount), 1);
+    const latest = this.#reply.assignments?.find((item) => item.round === assignment.round) ?? assignment;
+    const stripeCount = Math.min(Math.max(latest.max_stripes ?? Infinity, masking.min_stripes), masking.max_stripes);
+    const header = { baseDigest: assignment.base_digest, round: assignment.round, stripeCount, timeShare, normFactor, statistics };
+    const secret = randomBytes(32);
+    const payload = encodeMaskedUpdate(delta, header, job.chain, this.#privacy.credential, secret);
     const upload = new Upload(assignment, payload, this.#privacy.credential);
     if (assignment.round > job.chain.latestVersion) job.uploads.add(upload);
     job.unsettledUploads.add(upload);
-    this.emit("trained", { upload, header, delta, blocks, seconds: getSeconds() - startTime });
+    this.emit("trained", { upload, header, secret, stepCount, delta, blocks, seconds: getSeconds() - startTime });
   }
 
   /** Unless an update of a committed round has counted or has had every answer, it is stale. */

@@ -1,6 +1,6 @@
 // The encoder of masked updates (docs/formats.md, "Masked update").
 
-import { createHash, randomBytes } from "node:crypto";
+import { createHash, hkdfSync, randomBytes } from "node:crypto";
 
 import { addValues, computeCandidateSums, computeSumFactor, computeTagTable, computeWorstRms, generateKeystream, GROUP_SIZE, SUM_COUNT } from "./candidates.mjs";
 import { sealEnvelope } from "./envelope.mjs";
@@ -114,11 +114,11 @@ export function encodeWords(fields, { blinding, setIndex, salt, statistics, leve
   return { header, body, setDigest, sums };
 }
 
-/** Encode the whole block's Float32Array `delta` under a new mask. `fields` are the header's, and the statistics. */
-export function encodeMaskedUpdate(delta, fields, { descriptor, descriptorDigest }, credential) {
+/** Encode the whole block's Float32Array `delta` under the mask of a new random `secret`. `fields` are the header's, and the statistics. */
+export function encodeMaskedUpdate(delta, fields, { descriptor, descriptorDigest }, credential, secret) {
   const { masking, format_version: formatVersion } = descriptor;
   fields = { ...fields, formatVersion, ringBits: masking.ring_bits, parameterCount: delta.length };
-  const maskSeed = randomBytes(16);
+  const maskSeed = Buffer.from(hkdfSync("sha256", secret, "", "mask", 16));
   const clipLevel = masking.clip_level * ((fields.normFactor ?? FULL_NORM_FACTOR) / FULL_NORM_FACTOR);
   const maxNorm = clipLevel * Math.sqrt(listTrainedIndices(0, delta.length, fields.stripeCount).length);
   const levels = roundToLevels(arrangeForUpload(delta, fields.stripeCount), maxNorm, { ...masking, clip_level: clipLevel });

@@ -46,10 +46,7 @@ export function findPolicyViolation(descriptor, privacy) {
   if (descriptor.comparison) return "this client does not take part in evaluation jobs";
   if (descriptor.spec.periods?.length) return "the job names periods, and this client does not date its data";
   if (privacy.budget_period !== undefined) return "the policy has a budget period, and this client does not date its data";
-  if (!masking) {
-    const isAllowed = privacy.allow_plain_updates && getTotalEpsilon(privacy) === Infinity;
-    return isAllowed ? null : "the policy does not allow plain updates";
-  }
+  if (!masking) return "the job has no masking parameters";
   if (!hasValidParameters(masking)) return "a masking parameter of the job is outside its range";
   const { public_key: publicKey, signature } = masking.envelope_key;
   const message = Buffer.from(`fedlap envelope key 1 ${jobId} ${publicKey}`);

@@ -31,11 +31,11 @@ function splitField(value, length) {
 
 /**
  * Return the words of the client's own set. `statistics` has `trainLoss`, `relativeDifference`, which is the loss
- * difference over its clip, and the `shares` of steps, tokens and targets. `masking` is absent in a plain job.
+ * difference over its clip, and the `shares` of steps, tokens and targets.
  */
 export function encodeStatistics(statistics, masking, uniforms) {
-  return listFields(statistics, Boolean(masking?.guarantee)).flatMap((value, index) => {
-    if (!masking?.guarantee) return splitField(value, WORD_COUNTS[index]);
+  return listFields(statistics, Boolean(masking.guarantee)).flatMap((value, index) => {
+    if (!masking.guarantee) return splitField(value, WORD_COUNTS[index]);
     const amplitude = NOISY_AMPLITUDES[index] * Math.floor(masking.max_level / 8);
     return Array(WORD_COUNTS[index]).fill(0).fill(Math.floor(value * amplitude + uniforms[index]), 0, 1);
   });

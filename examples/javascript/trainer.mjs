@@ -3,10 +3,8 @@
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 
 export const weightDecayTrainer = {
-  exampleCount: 3,
-
   /**
-   * Change the float32 `weights` in place, and return the loss, if any. A masked job uses only the changes of its
+   * Change the float32 `weights` in place, and return the loss, if any. A job uses only the changes of its
    * trained values. The context's `blocks` are the bytes of the whole base version.
    */
   async trainStep(weights, { descriptor }) {

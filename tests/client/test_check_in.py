@@ -173,7 +173,7 @@ def test_announcement_of_another_history_is_an_error() -> None:
     ("error", "expected_message"),
     [
         (ModelLoadError("no tokenizer" + "!" * 600), "no tokenizer" + "!" * 488),
-        (KeyError("private text"), "KeyError, see the client's log"),
+        (KeyError("private text"), "an error, see the client's log"),
     ],
 )
 def test_load_error_is_reported_at_once_and_retried_later(error: Exception, expected_message: str) -> None:

@@ -216,7 +216,7 @@ test("an unknown or misplaced key of a profile is refused", OPTIONS, () => {
 test("a repeated key and a value of the wrong type are refused", OPTIONS, () => {
   const path = `${mkdtempSync("client-")}/profile.toml`;
   const header = 'coordinator_urls = ["https://a"]\nca_certificate = ""\ntoken = "secret"\n[privacy]\n';
-  for (const lines of ['allow_plain_updates = "false"', "min_sum_size = null", "min_sum_size = 100\nmin_sum_size = 2"]) {
+  for (const lines of ['min_noise = "1"', "min_sum_size = null", "min_sum_size = 100\nmin_sum_size = 2"]) {
     writeFileSync(path, `${header}${lines}\n`);
     assert.throws(() => readProfile(path), new RegExp(`profile\\.toml: ${lines.split(" ")[0]} `));
   }

@@ -1,7 +1,8 @@
 // The example client in scripted jobs. It needs no network: the transport is the service.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, writeFileSync } from "node:fs";
+import { generateKeyPairSync, sign } from "node:crypto";
+import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import test from "node:test";
 import { setImmediate as yieldToClient } from "node:timers/promises";
 
@@ -16,13 +17,24 @@ const OPTIONS = { timeout: 60_000 };
 const TOKEN = `a.${Buffer.from('{"sub": "phone"}').toString("base64url")}.c`;
 const ROUND_COUNT = 8;
 const AGGREGATOR = { node_id: "a", url: "https://a", incarnation: "1" };
+const VECTORS = JSON.parse(readFileSync(new URL("../../docs/vectors/privacy.json", import.meta.url)));
+const { privateKey: SIGNING_KEY, publicKey: IDENTITY_KEY } = generateKeyPairSync("ed25519");
+const IDENTITY_KEYS = [Buffer.from(IDENTITY_KEY.export({ format: "jwk" }).x, "base64url").toString("hex")];
 
-/** A plain job whose two blocks keep their bytes, so that only a resync downloads one again. */
+function createMasking(jobId) {
+  const { masking } = VECTORS.descriptor;
+  const { public_key: publicKey } = masking.envelope_key;
+  const signature = sign(null, Buffer.from(`fedlap envelope key 1 ${jobId} ${publicKey}`), SIGNING_KEY).toString("hex");
+  return { ...masking, envelope_key: { public_key: publicKey, signature }, noise_multiplier: 0, guarantee: null };
+}
+
+/** A job without noise, whose two blocks keep their bytes, so that only a resync downloads one again. */
 function createJob(id, fields = {}) {
   const schedule = Array.from({ length: ROUND_COUNT }, (_, index) => index % 2);
   const layout = { dtype: "bfloat16", blocks: [{ parameter_count: 64 }, { parameter_count: 64 }] };
-  const spec = { rounds: ROUND_COUNT, local_steps: 1, download: "raw" };
-  const descriptor = Buffer.from(JSON.stringify({ format_version: 5, job_id: id, spec, layout, schedule, ...fields }));
+  const spec = { rounds: ROUND_COUNT, clients_per_round: 100, local_steps: 1, download: "raw" };
+  const document = { format_version: VECTORS.descriptor.format_version, job_id: id, spec, layout, schedule };
+  const descriptor = Buffer.from(JSON.stringify({ ...document, masking: createMasking(id), ...fields }));
   const job = { id, schedule, digest: computeDigest(descriptor), manifests: [], files: new Map() };
   const addRevision = (byte) => {
     const revision = Buffer.alloc(128, byte);
@@ -47,7 +59,8 @@ class Service {
 
   constructor(context, ...jobs) {
     this.jobs = jobs;
-    const profile = { token: TOKEN, coordinator_urls: [AGGREGATOR.url], privacy: { allow_plain_updates: true } };
+    const privacy = { max_epsilon: "inf", identity_keys: IDENTITY_KEYS, credential: "c" };
+    const profile = { token: TOKEN, coordinator_urls: [AGGREGATOR.url], privacy };
     const client = new Client(profile, weightDecayTrainer, `${mkdtempSync("client-")}/ledger.json`, this);
     client.on("downloaded", ({ block }) => this.events.push(`download ${block}`));
     client.on("trained", ({ header }) => this.events.push(`train ${header.round}`));
@@ -215,12 +228,13 @@ test("a client returns the final manifest of the job that ended last", OPTIONS, 
   await service.waitUntil(() => service.outcome === "finished other");
 });
 
-for (const lines of ['budget_period = "month"\nbudget_start = 2027-01-01', "future_limit = 1", "max_epsilon = 2 # limit"]) {
-  test(`a renewed enrolment with ${JSON.stringify(lines)} forbids a plain job`, OPTIONS, () => {
+for (const lines of ['budget_period = "month"\nbudget_start = 2027-01-01', "future_limit = 1", "min_noise = 2 # limit"]) {
+  test(`a renewed enrolment with ${JSON.stringify(lines)} forbids a permitted job`, OPTIONS, () => {
     const path = `${mkdtempSync("client-")}/enrolment.toml`;
-    const descriptor = { format_version: 5, spec: {} };
+    const job = createJob("job");
+    const descriptor = JSON.parse(job.files.get(`/v1/blobs/${job.digest}`));
     const findViolation = (text) => {
-      writeFileSync(path, `[privacy]\nallow_plain_updates = true\n${text}\nidentity_keys = ["a"]\ncredential = "c"\n`);
+      writeFileSync(path, `[privacy]\nmax_epsilon = inf\n${text}\nidentity_keys = ${JSON.stringify(IDENTITY_KEYS)}\ncredential = "c"\n`);
       return findPolicyViolation(descriptor, readRenewedPrivacy(path));
     };
     assert.equal(findViolation(""), null);

@@ -64,20 +64,19 @@ client.on("downloaded", ({ block, sizeBytes, isFull }) => {
   const fields = { start_time: getUnixTime(), size_bytes: sizeBytes, full_block: isFull ? block : null };
   printRecord("DownloadFinished", fields);
 });
-client.on("trained", ({ upload: { assignment, digest, payload }, header, delta, blocks, seconds }) => {
-  const common = { round: assignment.round, step_count: header.stepCount };
+client.on("trained", ({ upload: { assignment, digest, payload }, header, secret, stepCount, delta, blocks, seconds }) => {
+  const common = { round: assignment.round, step_count: stepCount };
   const model = { provisional_blocks: [], model_digest: computeModelDigest(blocks) };
   printRecord("RoundTrained", { ...common, ...model, start_time: getUnixTime() - seconds });
   writeFileSync(join(payloadDirectory, digest), payload);
-  // The audit compares the mean with the exact one. In a block this small it samples only the first chunk.
-  writeFileSync(join(payloadDirectory, `${digest}.sample`), delta.subarray(0, 65536));
-  const { baseDigest, bits, weight } = header;
+  writeFileSync(join(payloadDirectory, `${digest}.delta`), delta);
   printRecord("UpdateCreated", {
     ...common,
     digest,
-    base_digest: baseDigest,
-    width: bits,
-    weight,
+    base_digest: header.baseDigest,
+    width: header.stripeCount,
+    weight: 1,
+    secret: secret.toString("hex"),
     size_bytes: payload.length,
   });
 });

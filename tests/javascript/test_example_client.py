@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedlap.aggregation.masking.masked_format import MaskedHeader, get_sum_offset
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.codec.floats import convert_to_float32
 from fedlap.codec.stripes import get_block_values
@@ -22,8 +23,10 @@ from fedlap.protocol.operator_messages import JobSubmission
 from fedlap.security.certificates import create_certificate_authority, issue_certificate
 from fedlap.simulation import history
 from fedlap.simulation.audit.ledger import load_ledger
+from fedlap.simulation.audit.privacy import compute_chi_squared
+from fedlap.simulation.audit.sampling import UploadOrder
 from fedlap.simulation.fleet.spec import Behaviour
-from fedlap.simulation.history_files import HistoryWriter
+from fedlap.simulation.history_files import History, HistoryWriter
 from fedlap.storage.blobs import BlobStore
 from fedlap.transport.config import EnrolmentFile, load_access_profile, write_access_profile, write_toml_file
 from tests.coordinator.fleet import wait_for_status
@@ -59,6 +62,20 @@ async def read_output_lines(process):
     return output.decode().splitlines()
 
 
+def create_update_record(fields, job, payload_directory):
+    """Complete the client's record from its payload, and write the sample that the audit reads."""
+    payload = (path := payload_directory / fields["digest"]).read_bytes()
+    header = MaskedHeader.parse(payload)
+    order = UploadOrder(header.parameter_count, job.masking.max_stripes)
+    delta = np.fromfile(path.with_suffix(".delta"), np.float32)
+    delta[order.list_value_indices(order.error_chunks)].tofile(history.get_sample_path(path))
+    mask_bytes = payload[get_sum_offset(0, header.ring_bits) :][:12]
+    masking = history.UpdateMasking(
+        header.time_share, 0.0, compute_chi_squared(payload), mask_bytes, header.norm_factor
+    )
+    return history.UpdateCreated(**fields | {"secret": bytes.fromhex(fields["secret"])}, masking=masking)
+
+
 def test_golden_vectors():
     result = subprocess.run(["node", TEST_DIRECTORY / "vectors.test.mjs"], capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -66,8 +83,8 @@ def test_golden_vectors():
 
 @pytest.mark.parametrize(
     "settings",
-    [{}, {"upload_bits": 2}, {"upload_bits": 16, "download": "raw", "overlap": False}],
-    ids=["defaults", "2 bits", "no compression or overlap"],
+    [{}, {"privacy_epsilon": 8.0, "fleet_size": 3}, {"upload_bits": 16, "download": "raw", "overlap": False}],
+    ids=["defaults", "private", "no compression or overlap"],
 )
 async def test_client_is_counted_beside_python_clients_and_passes_the_audit(tmp_path, settings):
     model = create_tiny_model(open_model_store(tmp_path), parameter_count=70_001)
@@ -82,14 +99,14 @@ async def test_client_is_counted_beside_python_clients_and_passes_the_audit(tmp_
     ):
         lines = await read_output_lines(process)
 
-    exchanges = []
+    exchanges, job = [], load_ledger(History(tmp_path / "history")).job
     with HistoryWriter(tmp_path / "history", "javascript") as writer:
         for fields in map(json.loads, lines):
             type_name = fields.pop("type")
             if type_name == "Exchange":
                 exchanges.append(msgspec.convert(fields, Exchange))
             elif type_name == "UpdateCreated":
-                writer.write_record(history.UpdateCreated(**fields, secret=b""))
+                writer.write_record(create_update_record(fields, job, payload_directory))
             else:
                 writer.write_record(getattr(history, type_name)(**fields))
     installs = {(item.client_id, item.version) for item in run.list_records(history.VersionInstalled)}
