@@ -247,10 +247,11 @@ class Pacer:
         return max(min(width, max_stripes), self._scheme.widths[-1])
 
     def _find_width(self, block: int, seconds: float) -> int:
-        for width in self._scheme.widths[:-1]:
+        widths: tuple[int, ...] = self._scheme.widths
+        for width in widths[:-1]:
             if self._estimate_delivery_seconds(block, width) <= seconds:
                 return width
-        return self._scheme.widths[-1]
+        return widths[-1]
 
     def _apply_schedule(self, round_number: int, times: RoundTimes) -> None:
         """The operator sees the pace, and the data can delay any measured time. So this reads no clock."""
