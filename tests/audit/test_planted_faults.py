@@ -43,16 +43,14 @@ def assert_only_violation(directory, promise, text, replica_count=1):
 
 @pytest.mark.parametrize("parameter_count", [5000, 10_000_001])
 async def test_double_count_behind_a_correct_contributor_list(tmp_path, monkeypatch, parameter_count):
-    fold_updates = MaskedScheme.fold_updates
+    unmask_round = MaskedScheme.unmask_round
 
-    def fold_first_twice(scheme, sums, start, payloads, *arguments, **options):
-        """The check words stay right, or the leader would refuse the sums."""
-        fold_updates(scheme, sums, start, payloads, *arguments, **options)
-        leading_sums = sums[: max(FIRST_VALUE_SUM - start, 0)].copy()
-        fold_updates(scheme, sums, start, payloads[:1], *arguments, **options)
-        sums[: leading_sums.size] = leading_sums
+    def count_values_twice(scheme, number, contributions, sums, mask_sums):
+        sums = sums.copy()
+        sums[FIRST_VALUE_SUM:] += (sums - mask_sums)[FIRST_VALUE_SUM:]
+        return unmask_round(scheme, number, contributions, sums, mask_sums)
 
-    monkeypatch.setattr(MaskedScheme, "fold_updates", fold_first_twice)
+    monkeypatch.setattr(MaskedScheme, "unmask_round", count_values_twice)
     async with start_job(tmp_path, replace(SPEC, rounds=1), parameter_count=parameter_count):
         pass
     assert_only_violation(tmp_path, "P2", "version 1 is not the sum of its contributors")
