@@ -16,7 +16,7 @@ from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
 from fedlap.aggregation.masking.range_check import sample_mask
 from fedlap.aggregation.privacy.policy import find_policy_violation
-from fedlap.key_holder.mask_sums import Mask, create_segments
+from fedlap.key_holder.mask_sums import Mask, PartialSum, finish_sums, list_noise_segments
 from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
@@ -110,8 +110,9 @@ def test_a_release_withholds_the_salts_and_without_noise_a_set_below_the_minimum
         Mask(bytes.fromhex(job.open_envelope(payload).mask_seed), sums.size, "", index)
         for payload, index in zip(payloads, set_indices, strict=True)
     )
-    (segment,) = create_segments(job.descriptor, 1, {1: bytes(32)})
-    mask_sums = segment.read_sums(masks, sums.size)
+    terms = {*masks, *list_noise_segments(sums.size)}
+    mask_sums = PartialSum(job.descriptor, 1, {1: bytes(32)}, 0).compute_sums(terms, 0, sums.size)
+    finish_sums(mask_sums, 0, job.masking, masks)
     assert not mask_sums[SALT_SUMS].any()
     assert mask_sums[STATISTICS_SUMS].any(axis=1).tolist() == [epsilon == 8, True, True]
     if epsilon == "inf":

@@ -6,7 +6,6 @@ import copy
 import io
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import numpy as np
@@ -16,7 +15,6 @@ from fedlap.key_holder import maintenance
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.ledger_entries import sum_costs
 from fedlap.key_holder.revocations import Revocations
-from fedlap.key_holder.rounds import RoundCache
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import NotFoundError, UnavailableError
@@ -102,9 +100,9 @@ class CountedFile(io.BytesIO):
 
 
 class KeyHolders:
-    def __init__(self, executor, policy, record):
+    def __init__(self, policy, record):
         self.record, self.policy, self.authority = record, policy, create_authority()
-        self._executor, self.task = executor, None
+        self.task = None
         self.terms, self.get_time = (), time.time
 
     async def restart(self):
@@ -115,13 +113,12 @@ class KeyHolders:
         verifier = TokenVerifier(
             self.authority.create_node_credentials("key_holder", "key-holder-1").token_keys
         )
-        self.cache = RoundCache(self.record.read_blob, self._executor)
         policy = api.PolicyReply(self.policy, IDENTITY_KEYS)
         revocations = Revocations(self.record)
         self.leader = KeyHolderLeader(
             self.record,
             self.record,
-            self.cache,
+            2,
             verifier,
             revocations,
             IDENTITY_KEY,
@@ -135,6 +132,12 @@ class KeyHolders:
         self._revocation_log = await revocations.load_log(self.leader.store.state.revocation_log)
         verifier.set_revocations(self._revocation_log)
         self.task = asyncio.create_task(self.leader.run())
+
+    async def wait_for_workers(self):
+        """Return once all hinted and recorded masks are summed."""
+        rounds = self.leader.rounds
+        await rounds.load_recorded_rounds(self.leader.store.state)
+        await rounds.pool.changed.wait_until(lambda: not rounds.pool.backlog_seconds)
 
     async def roll_back(self, snapshot):
         self.record = snapshot.copy()
@@ -227,13 +230,13 @@ async def run_key_holders(policy=DEMO_POLICY, record=None, compaction_interval_s
     MemoryRecord has no grace period: a write that overlaps a compaction deletes the compaction's new root.
     """
     with (
-        ThreadPoolExecutor(2) as executor,
         mock.patch.object(maintenance, "COMPACTION_INTERVAL_SECONDS", compaction_interval_seconds),
     ):
-        holders = KeyHolders(executor, policy, record or MemoryRecord())
+        holders = KeyHolders(policy, record or MemoryRecord())
         await holders.restart()
         try:
             await holders.start_job(**settings)
             yield holders
         finally:
             holders.task.cancel()
+            await asyncio.wait([holders.task])

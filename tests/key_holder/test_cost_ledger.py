@@ -168,7 +168,7 @@ async def test_lost_blob_of_one_job_blocks_no_other_and_keeps_its_released_costs
             await holders.leader.get_recorded_release(holders.get_reference(2))
         await holders.start_job("second", **SETTINGS)
         updates = await holders.accept_updates(2)
-        assert await holders.cache.add_pending_masks(holders.leader.store.state)
+        await holders.wait_for_workers()
         await holders.release_round(updates)
         await holders.end_job(first)
         costs = await holders.get_client_costs()

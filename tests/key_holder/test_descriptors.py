@@ -2,10 +2,8 @@
 
 import asyncio
 import tracemalloc
-from types import SimpleNamespace
 
 import numpy as np
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -75,13 +73,12 @@ async def test_sums_of_a_block_that_exceeds_the_memory_are_computed_on_demand(mo
         expected_words = await holders.read_mask_sum()
         assert 2 * expected_words.nbytes >= memory_bytes
         updates = [holders.create_update(index, round_number=2) for index in range(2)]
-        monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(total=memory_bytes))
+        monkeypatch.setattr("fedlap.key_holder.workers.pool.read_memory_limit", lambda: memory_bytes)
         await holders.restart()
         tracemalloc.start()
         try:
             await holders.check_updates(updates, 2)
-            while await holders.cache.add_pending_masks(holders.leader.store.state):
-                pass
+            await holders.wait_for_workers()
             for _ in range(2):
                 assert np.array_equal(await holders.read_mask_sum(), expected_words)
             await asyncio.sleep(0)

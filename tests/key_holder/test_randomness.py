@@ -11,7 +11,7 @@ from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, FIRST_
 from fedlap.aggregation.masking.range_check import sample_mask
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.client.compute.round_output import RoundOutput
-from fedlap.key_holder.mask_sums import SEGMENT_SIZE, create_segments
+from fedlap.key_holder.mask_sums import NOISE_SEGMENT_SIZE, PartialSum, list_noise_segments
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
@@ -50,9 +50,10 @@ def test_range_sums_have_blinding_that_follows_the_noise_and_that_the_mask_seed_
 
 
 def test_each_segment_has_its_own_noise():
-    job = MaskedJob(4 * SEGMENT_SIZE, NOISY_POLICY, upload_bits=16)
-    first, second, *_ = create_segments(job.descriptor, 1, bytes(16))
-    first_noise, second_noise = (item.read_sums(frozenset(), 0) for item in (first, second))
+    job = MaskedJob(4 * NOISE_SEGMENT_SIZE, NOISY_POLICY, upload_bits=16)
+    segments = set(list_noise_segments(size := 2 * NOISE_SEGMENT_SIZE))
+    noise = PartialSum(job.descriptor, 1, bytes(16), 0).compute_sums(segments, 0, size)
+    first_noise, second_noise = np.split(noise, 2)
     assert np.mean(first_noise == second_noise) < 0.01
 
 
@@ -113,7 +114,7 @@ async def test_released_round_keeps_its_noise_in_later_terms_and_the_next_pass_c
             await holders.check_updates(
                 [holders.create_update(9 + number, round_number=number + 1)], number + 1
             )
-            await holders.cache.add_pending_masks(holders.leader.store.state)
+            await holders.wait_for_workers()
             words = await holders.read_mask_sum(round_number=number)
             if number % restart_interval == 0:
                 await holders.restart()

@@ -38,8 +38,7 @@ async def test_release_unmasks_exactly_the_selection(parameter_count):
         deltas = [np.full(parameter_count, index * level, np.float32) for index in range(5)]
         updates = [holders.create_update(index, delta) for index, delta in enumerate(deltas)]
         await holders.check_updates(updates)
-        while await holders.cache.add_pending_masks(holders.leader.store.state):
-            pass
+        await holders.wait_for_workers()
         np.testing.assert_allclose(await holders.compute_mean(updates[:4]), 1.5 * level, rtol=1e-5)
 
 
@@ -73,10 +72,9 @@ async def test_hints_do_the_work_ahead_and_change_no_verdict_or_sum(monkeypatch)
         )
         reply = await holders.leader.check_updates(CheckRequest(holders.get_reference(), (), hints))
         assert not reply.results
-        while await holders.cache.add_pending_masks(holders.leader.store.state):
-            pass
+        await holders.wait_for_workers()
         with monkeypatch.context() as patch:
-            patch.delattr("fedlap.key_holder.envelopes.sample_mask")
+            patch.delattr("fedlap.key_holder.workers.tasks.MaskSketcher")
             assert await holders.send_queries([*queries[:4], queries[5]]) == [*4 * ["accepted"], "values"]
         np.testing.assert_allclose(await holders.compute_mean(updates[:4]), 1.5 * level, rtol=1e-5)
 
@@ -278,7 +276,7 @@ async def test_repeated_request_opens_no_envelope_again(holders, monkeypatch):
     payload, contribution = holders.create_update(0)
     query = create_range_query(payload, contribution.digest)
     await holders.send_queries([query])
-    monkeypatch.setattr("fedlap.key_holder.envelopes.open_envelope", None)
+    monkeypatch.setattr("fedlap.key_holder.workers.tasks.open_envelope", None)
     assert await holders.send_queries([query]) == ["accepted"]
 
 

@@ -138,7 +138,7 @@ async def test_a_small_download_enlarges_the_send_buffer_without_fixing_its_size
 
 
 async def test_downloads_share_the_socket_memory_and_release_their_limit(servers, tmp_path, monkeypatch):
-    monkeypatch.setattr("fedlap.transport.tls.socket_memory._BUDGET_PAGE_COUNT", 1)
+    monkeypatch.setattr("fedlap.transport.tls.socket_memory._PROCESS_BUDGET_BYTES", 1)
     body = os.urandom(2**23)
     (tmp_path / "file").write_bytes(body)
     buffer_options = asyncio.Future()

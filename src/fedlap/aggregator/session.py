@@ -14,9 +14,9 @@ from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.aggregator.seal.fence import SealFence
 from fedlap.aggregator.upload.quota import SpoolQuota
-from fedlap.aggregator.upload.range_checks import check_continuously
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import Spool
+from fedlap.aggregator.upload.verdicts import check_continuously
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.log import Log, LogLoader
 from fedlap.protocol.node_messages import JobView

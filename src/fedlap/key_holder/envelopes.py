@@ -1,129 +1,174 @@
-"""Opens and judges envelopes. A hint does the costly part while the upload is still arriving."""
+"""Has the workers open a round's envelopes, and judges the queries about them.
 
-import asyncio
-from collections import Counter
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+A hint starts the costly part while the upload is still arriving. No result depends on the hints.
+"""
 
-from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
-from fedlap.aggregation.masking.envelope import EnvelopeContent, load_private_key, open_envelope
-from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.masking.range_check import MaskSample, sample_mask
+import hashlib
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Sequence
+
 from fedlap.key_holder.ledger import CheckedEnvelope
-from fedlap.key_holder.mask_sums import Mask
-from fedlap.key_holder.state import JobKeyRecord
-from fedlap.protocol.encoding import compute_digest
-from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
-from fedlap.protocol.job import FULL_CHECK_FORMAT_VERSION, JobDescriptor
-from fedlap.protocol.key_holder_messages import RangeQuery, RoundReference, UploadHint
+from fedlap.key_holder.round_sum import RoundSum, count_round_sums
+from fedlap.key_holder.workers.pool import WorkerPool
+from fedlap.key_holder.workers.queue import Lane, TaskKind
+from fedlap.key_holder.workers.tasks import (
+    MAX_CACHED_ENVELOPES_PER_CREDENTIAL,
+    OpenedEnvelope,
+    RoundSettings,
+    RoundTasks,
+)
+from fedlap.key_holder.workers.transports import Worker
+from fedlap.protocol.errors import OverloadedError, UnauthenticatedError
+from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.key_holder_messages import MAX_QUERIES_PER_REQUEST, RangeQuery, UploadHint, Verdict
 from fedlap.security.tokens import TokenVerifier
 
-_MAX_CACHED_ENVELOPES_PER_CREDENTIAL = 3
+MAX_QUEUE_SECONDS = 4.0
+"""A request's new envelopes are not queued if they would wait longer."""
+_MIN_RETRY_SECONDS = 0.25
+_MAX_SURPLUS_COUNT = 8 * MAX_QUERIES_PER_REQUEST
+# Seconds of one core.
+_COST_PER_ENVELOPE = 1e-3
+_COST_PER_WORD = 1.2e-9
+
+_Envelope = UploadHint | RangeQuery
 
 
-@dataclass(frozen=True, slots=True)
-class _OpenedEnvelope:
-    digest: str
-    header: MaskedHeader
-    content: EnvelopeContent
-    sample: MaskSample
-    set_index: int
+def estimate_envelope_cost(descriptor: JobDescriptor, round_number: int) -> float:
+    return _COST_PER_ENVELOPE + _COST_PER_WORD * count_round_sums(descriptor, round_number)
+
+
+def _compute_key(item: _Envelope) -> bytes:
+    return hashlib.sha256(item.prefix + item.seed).digest()
 
 
 class EnvelopeChecker:
-    """Serves one round. After open_ahead a call takes under a millisecond. No result depends on the hints."""
+    """Serves one round. It opens an envelope once, however many requests name it."""
 
     def __init__(
         self,
-        reference: RoundReference,
-        job: JobKeyRecord,
-        descriptor: JobDescriptor,
+        settings: RoundSettings,
+        pool: WorkerPool,
+        round_sum: RoundSum,
         verifier: TokenVerifier,
         get_confirmed_time: Callable[[], float],
     ) -> None:
-        self._reference = reference
-        self._private_key = load_private_key(job.private_key)
-        self._descriptor = descriptor
+        self._settings = settings
+        self._pool = pool
+        self._round_sum = round_sum
         self._verifier = verifier
         self._get_confirmed_time = get_confirmed_time
-        self._opened: dict[UploadHint, _OpenedEnvelope] = {}
+        self._cost = estimate_envelope_cost(settings.descriptor, settings.reference.round)
+        self._lanes = {kind: Lane(settings.reference, kind) for kind in (TaskKind.QUERY, TaskKind.HINT)}
+        self._unopened: dict[bytes, tuple[UploadHint, TaskKind]] = {}
+        """Those that are queued, or with a worker."""
+        self._opened: dict[bytes, OpenedEnvelope] = {}
         self._opened_counts: Counter[str] = Counter()
-        self._opened_ahead: dict[UploadHint, _OpenedEnvelope | None] = {}
-        self._opening_task: asyncio.Task[None] | None = None
+        self._surplus: OrderedDict[bytes, OpenedEnvelope | None] = OrderedDict()
+        """The latest invalid envelopes, and those beyond a credential's share of `_opened`."""
+        self._is_closed = False
 
-    async def open_ahead(self, items: Iterable[UploadHint | RangeQuery]) -> None:
-        """Open the envelopes of the next calls on threads, if the range check generates whole masks.
+    def queue_envelopes(self, items: Sequence[_Envelope], kind: TaskKind) -> bool:
+        """Return False, and queue no new envelope, if the queue is too long."""
+        queue, lane = self._pool.queue, self._lanes[kind]
+        is_admitted = not self._is_closed and self._pool.estimate_wait_seconds(lane) <= MAX_QUEUE_SECONDS
+        for item in items if is_admitted else ():
+            if self._has_result(key := _compute_key(item)):
+                continue
+            if key not in self._unopened:
+                queue.put_task(lane, key, self._cost)
+            elif kind is TaskKind.HINT:
+                continue
+            elif queue.remove_task(self._lanes[TaskKind.HINT], key):
+                queue.put_task(lane, key, self._cost)
+            self._unopened[key] = UploadHint(item.prefix, item.seed), kind
+        self._pool.changed.notify()
+        return is_admitted
 
-        Calls must not overlap. The work of a cancelled call is kept, because its request will be repeated.
-        """
-        if self._descriptor.format_version == FULL_CHECK_FORMAT_VERSION:
-            if self._opening_task is not None:
-                await asyncio.wait([self._opening_task])
-            hints = {UploadHint(item.prefix, item.seed) for item in items}.difference(self._opened)
-            self._opening_task = asyncio.create_task(self._open_on_threads(hints))
-            await asyncio.shield(self._opening_task)
-
-    async def _open_on_threads(self, hints: set[UploadHint]) -> None:
-        envelopes = await asyncio.gather(*(asyncio.to_thread(self._open_envelope, item) for item in hints))
-        self._opened_ahead = dict(zip(hints, envelopes, strict=True))
-        for hint in hints:
-            self._load_envelope(hint)
-
-    def prepare_check(self, hint: UploadHint) -> Mask | None:
-        """Return the mask of `hint` if it is worth summing ahead."""
-        self._load_envelope(hint)
-        if (opened := self._opened.get(hint)) is None:
-            return None
-        return Mask(
-            bytes.fromhex(opened.content.mask_seed), opened.header.sum_count, opened.digest, opened.set_index
+    def create_overload_error(self, kind: TaskKind) -> OverloadedError:
+        wait_seconds = self._pool.estimate_wait_seconds(self._lanes[kind])
+        return OverloadedError(
+            f"the key holders have {wait_seconds:.1f} s of more urgent work",
+            min(max(wait_seconds / 2, _MIN_RETRY_SECONDS), MAX_QUEUE_SECONDS),
         )
+
+    async def wait_for_envelopes(self, queries: Sequence[RangeQuery], timeout_seconds: float | None) -> None:
+        """Wait for those of `queries` that are queued."""
+        keys = list(map(_compute_key, queries))
+
+        def are_opened() -> bool:
+            while keys and keys[-1] not in self._unopened:
+                keys.pop()
+            return not keys
+
+        await self._pool.changed.wait_until(are_opened, timeout_seconds)
+
+    def can_check(self, query: RangeQuery) -> bool:
+        return self._has_result(_compute_key(query))
 
     def check_envelope(self, query: RangeQuery) -> CheckedEnvelope | None:
         """None stands for an invalid envelope. A verdict must stay secret until a RoundLedger admits it."""
-        opened = self._load_envelope(UploadHint(query.prefix, query.seed))
-        if opened is None or (subject := self._find_subject(opened.content)) is None:
+        opened = self._opened.get(key := _compute_key(query)) or self._surplus.get(key)
+        if opened is None or not self._is_credential_valid(opened):
             return None
-        is_accepted = opened.sample.is_in_range(query, self._descriptor.get_masking())
+        verdict: Verdict = "repeated"  # The ledger answers with the recorded one.
+        if opened.verifier is not None:
+            verdict = "accepted" if opened.verifier.is_valid(query) else "values"
         return CheckedEnvelope(
-            envelope_digest=opened.digest,
+            envelope_digest=opened.mask.envelope_digest,
             update_digest=query.update_digest,
-            verdict="accepted" if is_accepted else "values",
-            subject=subject,
+            verdict=verdict,
+            subject=opened.identity.subject,
             header=opened.header,
-            mask_seed=bytes.fromhex(opened.content.mask_seed),
-            set_index=opened.set_index,
+            mask_seed=opened.mask.seed,
+            set_index=opened.mask.set_index,
         )
 
-    def _load_envelope(self, hint: UploadHint) -> _OpenedEnvelope | None:
-        """Keep a few envelopes per credential, so that a repeated request adds no work to an overload."""
-        if opened := self._opened.get(hint):
-            return opened
-        if opened := self._opened_ahead.get(hint) or self._open_envelope(hint):
-            subject = self._find_subject(opened.content)
-            if subject is not None and self._opened_counts[subject] < _MAX_CACHED_ENVELOPES_PER_CREDENTIAL:
-                self._opened_counts[subject] += 1
-                self._opened[hint] = opened
-        return opened
+    def discard_verifier(self, query: RangeQuery) -> None:
+        """Call it once the envelope's verdict is recorded. The verifier takes most of its memory."""
+        if opened := self._opened.get(key := _compute_key(query)):
+            self._opened[key] = opened._replace(verifier=None)
 
-    def _open_envelope(self, hint: UploadHint) -> _OpenedEnvelope | None:
-        header_bytes, envelope = hint.prefix[:HEADER_SIZE_BYTES], hint.prefix[HEADER_SIZE_BYTES:]
+    async def open_envelopes(self, worker: Worker, keys: list[bytes], cost: float) -> None:
+        hints = [self._unopened[key][0] for key in keys]
         try:
-            header = MaskedHeader.parse(header_bytes)
-            header.check_limits(self._descriptor, self._reference.round)
-            content = open_envelope(
-                envelope, self._private_key, self._reference.descriptor_digest, header_bytes
-            )
-        except InvalidInputError:
-            return None
-        masking, digest = self._descriptor.get_masking(), self._reference.descriptor_digest
-        set_index = compute_set_index(masking, digest, content.credential)
-        sample = sample_mask(header, hint.seed, content, set_index)
-        return _OpenedEnvelope(compute_digest(hint.prefix), header, content, sample, set_index)
+            results = await worker.run_task(self._settings, cost, RoundTasks.open_envelopes, hints)
+        except BaseException:
+            for key in () if self._is_closed else keys:
+                self._pool.queue.put_task(self._lanes[self._unopened[key][1]], key, self._cost)
+            raise
+        for key, opened in () if self._is_closed else zip(keys, results, strict=True):
+            del self._unopened[key]
+            self._store_result(key, opened)
+            if opened and opened.is_summed:
+                self._round_sum.record_holder(opened.mask, worker)
 
-    def _find_subject(self, content: EnvelopeContent) -> str | None:
+    def close(self) -> None:
+        """Drop the queued envelopes and admit no others, because no further verdict can be recorded."""
+        self._is_closed = True
+        self._unopened, self._opened, self._surplus = {}, {}, OrderedDict()
+        for lane in self._lanes.values():
+            self._pool.queue.remove_lane(lane)
+        self._pool.changed.notify()
+
+    def _has_result(self, key: bytes) -> bool:
+        return key in self._opened or key in self._surplus
+
+    def _store_result(self, key: bytes, opened: OpenedEnvelope | None) -> None:
+        if opened and self._opened_counts[opened.identity.subject] < MAX_CACHED_ENVELOPES_PER_CREDENTIAL:
+            self._opened_counts[opened.identity.subject] += 1
+            self._opened[key] = opened
+        else:
+            self._surplus[key] = opened
+            if len(self._surplus) > _MAX_SURPLUS_COUNT:
+                self._surplus.popitem(last=False)
+
+    def _is_credential_valid(self, opened: OpenedEnvelope) -> bool:
         """One fast clock must not expire a credential: a client that was told "received" never resends."""
         try:
-            identity = self._verifier.verify_token(content.credential, self._get_confirmed_time())
-        except (InvalidInputError, UnauthenticatedError):
-            return None
-        return identity.subject if identity.role == "device" else None
+            self._verifier.require_valid(
+                opened.identity, opened.expiry_unix_seconds, self._get_confirmed_time()
+            )
+        except UnauthenticatedError:
+            return False
+        return True

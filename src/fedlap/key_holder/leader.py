@@ -7,7 +7,6 @@ import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from itertools import islice
-from typing import TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -22,15 +21,14 @@ from fedlap.failpoints import reach_step
 from fedlap.key_holder.callers import CallerCheckingLock, get_audited_actor
 from fedlap.key_holder.charge_runs import Charges, parse_charges
 from fedlap.key_holder.cost_ledger import PIN_SECONDS, EntryBatch
-from fedlap.key_holder.envelopes import EnvelopeChecker
-from fedlap.key_holder.ledger import CheckedEnvelope
+from fedlap.key_holder.ledger import CheckedEnvelope, list_masks
 from fedlap.key_holder.maintenance import compact_continuously, expire_continuously
-from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.processor_watch import ProcessorWatch
 from fedlap.key_holder.revocations import Revocations
-from fedlap.key_holder.rounds import RoundCache
+from fedlap.key_holder.rounds import CachedRound, RoundCache
 from fedlap.key_holder.state import JobKeyRecord
 from fedlap.key_holder.store import KeyHolderStore
+from fedlap.key_holder.workers.queue import TaskKind
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol import ledger_messages as ledger_api
 from fedlap.protocol.accountability import Actor, AuditLogPage, AuditPageRequest
@@ -56,13 +54,9 @@ from fedlap.security.tokens import TokenVerifier
 # The record lists every batch of a round, so the interval of the writes grows with their number.
 _INTERVAL_SECONDS_PER_BATCH = 0.001
 _MAX_INTERVAL_SECONDS = 0.25
-_ENVELOPES_PER_SLICE = 16
 # A successor opens every pending envelope again, so followers wait longer for the leader of a large cohort.
 _TIMEOUT_SECONDS_PER_CLIENT = 1e-3
 _MAX_TIMEOUT_SECONDS = 5.0
-
-ItemT = TypeVar("ItemT", api.UploadHint, api.RangeQuery)
-ResultT = TypeVar("ResultT")
 
 logger = logging.getLogger(__name__)
 
@@ -80,7 +74,7 @@ class KeyHolderLeader:
         self,
         leadership: Leadership,
         blobs: ReplicaBlobs,
-        cache: RoundCache,
+        cpu_count: int,
         verifier: TokenVerifier,
         revocations: Revocations,
         identity_key: Ed25519PrivateKey,
@@ -90,23 +84,20 @@ class KeyHolderLeader:
         terms: Sequence[Term] = (),
     ) -> None:
         """Await `store.start_term` before any request."""
+        self.rounds = RoundCache(blobs.read_blob, verifier, get_confirmed_time, cpu_count)
         self.store = KeyHolderStore(
-            leadership, blobs, cache, revocations, policy.policy, get_confirmed_time, terms
+            leadership, blobs, self.rounds, revocations, policy.policy, get_confirmed_time, terms
         )
-        self._get_confirmed_time = get_confirmed_time
         self._leadership = leadership
         self._blobs = blobs
-        self._cache = cache
-        self._verifier = verifier
         self._revocations = revocations
         self._identity_key = identity_key
         self._policy = replace(policy, policy=self.store.policy)
         self._load_enrolments = load_enrolments
         self._lock = CallerCheckingLock(verifier)
-        self._check_lock = asyncio.Lock()
+        self._term_id = secrets.token_hex(8)
         self._pending_checks: list[_PendingCheck] = []
-        self.processor_watch = ProcessorWatch()
-        self._checkers: dict[api.RoundReference, EnvelopeChecker] = {}
+        self.processor_watch = ProcessorWatch(lambda: self.rounds.pool.process_cpu_seconds)
         self._violations: dict[str | None, str | None] = {}
         """By descriptor digest."""
         self._changed = ChangeSignal()
@@ -117,7 +108,7 @@ class KeyHolderLeader:
         try:
             await run_until_first_exit(
                 self._record_continuously(),
-                self._sum_continuously(),
+                self.rounds.run(lambda: self.store.state),
                 compact_continuously(self.store, self._lock, self._leadership),
                 expire_continuously(self.store, self._lock),
             )
@@ -145,19 +136,6 @@ class KeyHolderLeader:
     def _count_batches(self, reference: api.RoundReference) -> int:
         job = self.store.state.find_job(reference.descriptor_digest)
         return len(job.rounds[reference.round].batches) if job and reference.round in job.rounds else 0
-
-    async def _sum_continuously(self) -> None:
-        while True:
-            await asyncio.sleep(self._cache.compute_pass_interval())
-            state = self.store.state
-            self._checkers = {
-                reference: checker
-                for reference, checker in self._checkers.items()
-                if (job := state.find_job(reference.descriptor_digest))
-                and reference.round > job.released_round
-            }
-            while await self._cache.add_pending_masks(self.store.state):
-                pass
 
     async def record_policy(self, policy: PrivacyPolicy) -> None:
         """Enforce `policy` from now on, also in later terms."""
@@ -297,31 +275,55 @@ class KeyHolderLeader:
     async def check_updates(self, request: api.CheckRequest) -> api.CheckReply:
         job = await self._get_job(request.round)
         await self._enforce_policy(job)
-        descriptor = await self._cache.load_descriptor(job)
+        descriptor = await self.rounds.load_descriptor(job)
         last_round = min(job.released_round + descriptor.open_round_count + 1, descriptor.spec.rounds)
         if not 1 <= request.round.round <= last_round:
             await self.store.confirm_state()
             raise ConflictError(f"round {request.round.round} is not open")
         self._leadership.timeout_seconds = min(
-            _TIMEOUT_SECONDS_PER_CLIENT * self._cache.count_clients_per_round(), _MAX_TIMEOUT_SECONDS
+            _TIMEOUT_SECONDS_PER_CLIENT * self.rounds.count_clients_per_round(), _MAX_TIMEOUT_SECONDS
         )
-        checker = self._get_checker(request.round, job, descriptor)
-        if masks := list(
-            filter(None, await self._map_in_turn(checker, checker.prepare_check, request.hints))
-        ):
-            await self._queue_masks(request.round, masks)
-        if not request.queries:
-            return api.CheckReply(())
-        envelopes = await self._map_in_turn(checker, checker.check_envelope, request.queries)
-        check = _PendingCheck(request.round, envelopes)
-        self._pending_checks.append(check)
+        if request.round.round <= job.released_round:
+            return api.CheckReply(
+                tuple(await self._record_checks(request.round, [None] * len(request.queries)))
+            )
+        cached = await self.rounds.load_round(job, request.round.round)
+        if request.hints and not cached.checker.queue_envelopes(request.hints, TaskKind.HINT):
+            raise cached.checker.create_overload_error(TaskKind.HINT)
+        results = await self._answer_queries(cached, request) if request.queries else {}
+        return api.CheckReply(tuple(map(results.get, range(len(request.queries)))), self._term_id)
+
+    async def _answer_queries(
+        self, cached: CachedRound, request: api.CheckRequest
+    ) -> dict[int, api.CheckResult]:
+        """Return, by index, the results of the queries whose envelopes are opened in time."""
+        checker = cached.checker
+        if checker.queue_envelopes(request.queries, TaskKind.QUERY):
+            await checker.wait_for_envelopes(request.queries, request.max_wait_seconds)
+        queries = {index: query for index, query in enumerate(request.queries) if checker.can_check(query)}
+        if not queries:
+            raise checker.create_overload_error(TaskKind.QUERY)
+        envelopes = list(map(checker.check_envelope, queries.values()))
+        results = await self._record_checks(request.round, envelopes)
+        for query, envelope, result in zip(queries.values(), envelopes, results, strict=True):
+            if envelope and result.credential_tag:
+                checker.discard_verifier(query)
+                cached.sum.require_terms(list_masks([envelope]))
+        return dict(zip(queries, results, strict=True))
+
+    async def _record_checks(
+        self, reference: api.RoundReference, envelopes: list[CheckedEnvelope | None]
+    ) -> list[api.CheckResult]:
+        if not envelopes:
+            return []
+        self._pending_checks.append(check := _PendingCheck(reference, envelopes))
         self._changed.notify()
         await self._changed.wait_until(lambda: check.is_durable or self._has_ended)
         if not check.is_durable or check.outcome is None:
             raise UnavailableError("the key holders' leader has changed")
         if isinstance(check.outcome, NotFoundError):
             raise check.outcome
-        return api.CheckReply(tuple(check.outcome))
+        return check.outcome
 
     async def get_recorded_release(self, reference: api.RoundReference) -> api.RecordedRelease:
         async with self._lock:
@@ -355,12 +357,12 @@ class KeyHolderLeader:
         number, digest = request.round.round, request.round.descriptor_digest
         job = await self._get_job(request.round)
         released = await self.store.load_released_round(job, number)
-        descriptor = await self._cache.load_descriptor(job)
+        descriptor = await self.rounds.load_descriptor(job)
         sum_count = MaskedScheme(descriptor, digest).count_sums(descriptor.count_parameters(number))
         if not request.start < request.stop <= min(sum_count, request.start + api.MAX_MASK_SUM_COUNT):
             raise InvalidInputError(f"[{request.start}, {request.stop}) is not a range of {sum_count} sums")
         with self.processor_watch.measure_sums(request.round):
-            return await self._cache.read_sums(
+            return await self.rounds.read_sums(
                 job, released.masks, released.released_count, request.start, request.stop
             )
 
@@ -373,38 +375,10 @@ class KeyHolderLeader:
     async def _enforce_policy(self, job: JobKeyRecord) -> None:
         """The policy or the identity keys may have changed since the registration of `job`."""
         if (digest := job.descriptor_digest) not in self._violations:
-            descriptor, reply = await self._cache.load_descriptor(job), self._policy
+            descriptor, reply = await self.rounds.load_descriptor(job), self._policy
             self._violations[digest] = find_policy_violation(descriptor, reply.policy, reply.identity_keys)
         if violation := self._violations[digest]:
             raise InvalidInputError(f"the key holders' new policy or identity key forbids it: {violation}")
-
-    async def _map_in_turn(
-        self, checker: EnvelopeChecker, function: Callable[[ItemT], ResultT], items: Sequence[ItemT]
-    ) -> list[ResultT]:
-        """Run on the event loop in short slices. Only whole masks are worth the cost of threads."""
-        results: list[ResultT] = []
-        for start in range(0, len(items), _ENVELOPES_PER_SLICE):
-            async with self._check_lock:
-                await checker.open_ahead(batch := items[start : start + _ENVELOPES_PER_SLICE])
-                results += map(function, batch)
-                await asyncio.sleep(0)
-        return results
-
-    def _get_checker(
-        self, reference: api.RoundReference, job: JobKeyRecord, descriptor: JobDescriptor
-    ) -> EnvelopeChecker:
-        if reference not in self._checkers:
-            self._checkers[reference] = EnvelopeChecker(
-                reference, job, descriptor, self._verifier, self._get_confirmed_time
-            )
-        return self._checkers[reference]
-
-    async def _queue_masks(self, reference: api.RoundReference, masks: list[Mask]) -> None:
-        async with self._lock:
-            job = await self._get_job(reference)
-            if reference.round > job.released_round:
-                job = await self.store.open_round(job, reference.round)
-                await self._cache.queue_masks(job, reference.round, masks)
 
     async def _get_job(self, reference: api.RoundReference) -> JobKeyRecord:
         if (job := self.store.state.find_job(reference.descriptor_digest)) is None:

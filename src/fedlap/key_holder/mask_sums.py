@@ -1,24 +1,23 @@
-"""A round's sum of masks minus its noise, which the key holders' leader builds while the uploads arrive."""
+"""One worker's part of the sum of a round's terms: its masks, and its negated noise."""
 
-import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from typing import NamedTuple
 
 import numpy as np
-import psutil
 
 from fedlap.aggregation.evaluation.evaluation_sets import list_withheld_sums
 from fedlap.aggregation.masking.keystream import KeystreamReader
-from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, count_summed_words
+from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.codec.ring import Words, add_words, get_word_dtype
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.privacy import MaskingParameters
 
-SEGMENT_SIZE = 2**19
+NOISE_SEGMENT_SIZE = 2**19
 # A chunk stays in the second-level cache while many masks are added. Smaller ones cost more calls.
 _CHUNK_SIZE = 2**16
-# A job has up to four rounds in memory.
-_MEMORY_SHARE_PER_ROUND = 1 / 8
+# The ciphers of this many masks stay in that cache too.
+_MASKS_PER_PASS = 64
 
 
 class Mask(NamedTuple):
@@ -29,101 +28,86 @@ class Mask(NamedTuple):
     set_index: int = 0
 
 
-Readers = Mapping[Mask, KeystreamReader]
+class NoiseSegment(NamedTuple):
+    start: int
+    stop: int
 
 
-def add_masks(
-    sums: Words, start: int, masks: Iterable[Mask], sign: int = 1, readers: Readers | None = None
-) -> None:
-    """Add `sign` times each of `masks` to `sums`, which begin at the sum `start`.
+Term = Mask | NoiseSegment
 
-    `readers` may have the reader of a mask with which the preceding sums were computed.
+
+def list_noise_segments(sum_count: int) -> list[NoiseSegment]:
+    starts = range(0, sum_count, NOISE_SEGMENT_SIZE)
+    return [NoiseSegment(start, min(start + NOISE_SEGMENT_SIZE, sum_count)) for start in starts]
+
+
+def add_masks(sums: Words, start: int, masks: Iterable[Mask], sign: int = 1) -> None:
+    """Add `sign` times each of `masks` to `sums`, which begin at the sum `start`."""
+    buffer, masks = np.empty(min(sums.size, _CHUNK_SIZE) * sums.itemsize, np.uint8), list(masks)
+    for index in range(0, len(masks), _MASKS_PER_PASS):
+        readers = [(mask, KeystreamReader(mask.seed)) for mask in masks[index : index + _MASKS_PER_PASS]]
+        for first in range(start, start + sums.size, _CHUNK_SIZE):
+            chunk = sums[first - start :][:_CHUNK_SIZE]
+            for mask, reader in readers:
+                if (part := chunk[: max(mask.sum_count - first, 0)]).size:
+                    reader.read_bytes((BLINDING_WORD_COUNT + first) * sums.itemsize, buffer[: part.nbytes])
+                    add_words(part, buffer, 8 * sums.itemsize, sign)
+
+
+def finish_sums(sums: Words, start: int, masking: MaskingParameters, masks: Iterable[Mask]) -> None:
+    """Reduce the total `sums` from `start` to the ring, and clear those that `masks` cannot release."""
+    withheld = list_withheld_sums(masking, (mask.set_index for mask in masks)) - start
+    sums[withheld[(withheld >= 0) & (withheld < sums.size)]] = 0
+    sums &= 2**masking.ring_bits - 1
+
+
+class PartialSum:
+    """Caches the leading `cached_count` sums of some terms. No result depends on which terms those are.
+
+    All offsets are even. After an exception the object must be discarded.
     """
-    mask_readers = [(mask, (readers or {}).get(mask) or KeystreamReader(mask.seed)) for mask in masks]
-    buffer = np.empty(min(sums.size, _CHUNK_SIZE) * sums.itemsize, np.uint8)
-    for first in range(start, start + sums.size, _CHUNK_SIZE):
-        chunk = sums[first - start :][:_CHUNK_SIZE]
-        for mask, reader in mask_readers:
-            if (part := chunk[: max(mask.sum_count - first, 0)]).size:
-                reader.read_bytes((BLINDING_WORD_COUNT + first) * sums.itemsize, buffer[: part.nbytes])
-                add_words(part, buffer, 8 * sums.itemsize, sign)
-
-
-class MaskSegment:
-    """The sums [start, stop). The methods block and are thread-safe."""
 
     def __init__(
-        self,
-        job: JobDescriptor,
-        round_number: int,
-        draw_secrets: Mapping[int, bytes],
-        start: int,
-        stop: int,
-        is_cached: bool = True,
+        self, job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes], cached_count: int
     ) -> None:
-        """Unless `is_cached`, nothing is summed ahead, and each read computes its result."""
-        self._is_cached = is_cached
         self._job = job
         self._round_number = round_number
         self._draw_secrets = draw_secrets
-        self._start = start
-        self._size = stop - start
-        self._sums: Words | None = None
-        self._noise: Words | None = None
-        self._masks: frozenset[Mask] = frozenset()
-        self._lock = threading.Lock()
+        # np.zeros would fault twice per page, because an addition reads before it writes.
+        self._sums = np.full(cached_count, 0, get_word_dtype(job.get_masking().ring_bits))
+        self._terms: set[Term] = set()
 
-    def add_masks(self, masks: frozenset[Mask], readers: Readers | None = None) -> None:
-        if not self._is_cached:
-            return
-        with self._lock:
-            self._set_masks(self._masks | masks, readers)
-            self._get_noise()
+    def add_expansion(self, mask: Mask, chunks: Iterable[tuple[int, Words]]) -> None:
+        """Add `mask` from its `chunks`, each with its first sum, which another computation is generating."""
+        if mask not in self._terms:
+            self._terms.add(mask)
+            for start, words in chunks:
+                part = self._sums[start : start + words.size]
+                part += words[: part.size]
 
-    def read_sums(self, masks: frozenset[Mask], released_count: int) -> Words:
-        """Return the sum of exactly `masks` minus the noise. From `released_count` on it holds no mask."""
-        with self._lock:
-            words = -self._get_noise()
-            if (count := released_count - self._start) > 0:
-                words[:count] += self._set_masks(masks)[:count]
-            if not self._is_cached:
-                self._sums, self._noise, self._masks = None, None, frozenset()
-        if self._start == 0:
-            withheld = list_withheld_sums(self._job.get_masking(), (mask.set_index for mask in masks))
-            words[withheld[withheld < self._size]] = 0
-        words &= 2 ** self._job.get_masking().ring_bits - 1
-        return words
+    def add_terms(self, terms: Set[Term]) -> None:
+        self._add_to_range(self._sums, 0, terms - self._terms)
+        self._terms |= terms
 
-    def _set_masks(self, masks: frozenset[Mask], readers: Readers | None = None) -> Words:
-        # An error leaves the segment empty: a partial sum must never be served.
-        sums, self._sums, old_masks, self._masks = self._sums, None, self._masks, frozenset()
-        if sums is None:
-            # np.zeros would fault twice per page, because an addition reads before it writes.
-            sums = np.full(self._size, 0, get_word_dtype(self._job.get_masking().ring_bits))
-        add_masks(sums, self._start, old_masks - masks, -1)
-        add_masks(sums, self._start, masks - old_masks, 1, readers)
-        self._sums, self._masks = sums, masks
+    def set_terms(self, terms: Set[Term]) -> None:
+        if terms != self._terms:
+            self._sums, self._terms = self.compute_sums(terms, 0, self._sums.size), set(terms)
+
+    def compute_sums(self, terms: Set[Term], start: int, stop: int) -> Words:
+        """Return the sums [start, stop) of exactly `terms`."""
+        sums, surplus = np.full(max(stop - start, 0), 0, self._sums.dtype), self._terms - terms
+        cached = self._sums[start:stop] if 2 * len(surplus) < len(self._terms) else sums[:0]
+        sums[: cached.size] = cached
+        self._add_to_range(sums[: cached.size], start, surplus, -1)
+        self._add_to_range(sums[: cached.size], start, terms - self._terms)
+        self._add_to_range(sums[cached.size :], start + cached.size, terms)
         return sums
 
-    def _get_noise(self) -> Words:
-        if self._noise is None:
-            start, stop = self._start, self._start + self._size
-            noise = generate_noise(self._job, self._draw_secrets, self._round_number, start, stop)
-            self._noise = noise.astype(get_word_dtype(self._job.get_masking().ring_bits))
-        return self._noise
-
-
-def create_segments(
-    job: JobDescriptor, round_number: int, draw_secrets: Mapping[int, bytes], job_count: int = 1
-) -> list[MaskSegment]:
-    """`job_count` jobs share the memory for cached sums."""
-    count = count_summed_words(job.count_parameters(round_number), job.stripe_count)
-    # A cached word is stored twice, in the masks' sum and in the noise.
-    word_size_bytes = np.dtype(get_word_dtype(job.get_masking().ring_bits)).itemsize
-    cached_count = _MEMORY_SHARE_PER_ROUND * psutil.virtual_memory().total / (2 * word_size_bytes * job_count)
-    return [
-        MaskSegment(
-            job, round_number, draw_secrets, start, min(start + SEGMENT_SIZE, count), start < cached_count
-        )
-        for start in range(0, count, SEGMENT_SIZE)
-    ]
+    def _add_to_range(self, sums: Words, start: int, terms: Set[Term], sign: int = 1) -> None:
+        if not sums.size:
+            return
+        add_masks(sums, start, (term for term in terms if isinstance(term, Mask)), sign)
+        for segment in (term for term in terms if isinstance(term, NoiseSegment)):
+            if (first := max(segment.start, start)) < (stop := min(segment.stop, start + sums.size)):
+                noise = generate_noise(self._job, self._draw_secrets, self._round_number, first, stop)
+                sums[first - start : stop - start] -= (sign * noise).astype(sums.dtype)

@@ -1,13 +1,13 @@
 """Detects a leader whose host gives it too little processor time for the masks' sums.
 
-The measure is the CPU time of the whole process while sums are awaited. It does not depend on the job's size,
-and a thread that waits for a lock or for the executor does not lower it, because another thread then runs.
+The measure is the CPU time of the process and its workers while sums are awaited. It does not depend on the
+job's size, and a task that waits in the queue does not lower it, because another task then runs.
 """
 
 import contextlib
 import itertools
 import time
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 
 from fedlap.runtime.signals import ChangeSignal
@@ -35,7 +35,8 @@ class _RoundTimes:
 
 
 class ProcessorWatch:
-    def __init__(self) -> None:
+    def __init__(self, get_worker_cpu_seconds: Callable[[], float] = float) -> None:
+        self._get_cpu_time: Callable[[], float] = lambda: time.process_time() + get_worker_cpu_seconds()
         self._rounds: dict[Hashable, _RoundTimes] = {}
         """The latest ones, oldest first."""
         self._active_count = 0
@@ -46,13 +47,13 @@ class ProcessorWatch:
     def measure_sums(self, round_key: Hashable) -> Iterator[None]:
         """Blocks may overlap. Their common time counts once, for the round of the first that ends."""
         if not self._active_count:
-            self._wall_time, self._cpu_time = time.monotonic(), time.process_time()
+            self._wall_time, self._cpu_time = time.monotonic(), self._get_cpu_time()
         self._active_count += 1
         try:
             yield
         finally:
             self._active_count -= 1
-            wall_time, cpu_time = time.monotonic(), time.process_time()
+            wall_time, cpu_time = time.monotonic(), self._get_cpu_time()
             times = self._rounds.setdefault(round_key, _RoundTimes())
             times.wall_seconds += wall_time - self._wall_time
             times.cpu_seconds += cpu_time - self._cpu_time

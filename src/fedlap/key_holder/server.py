@@ -5,7 +5,6 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection
-from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 from types import NoneType
 from typing import Any
@@ -19,7 +18,6 @@ from fedlap.codec.warm_up import compile_kernels
 from fedlap.key_holder.callers import current_caller
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.revocations import KeyHolderRevocations, Revocations
-from fedlap.key_holder.rounds import RoundCache
 from fedlap.key_holder.state import KeyHolderState, decode_state
 from fedlap.key_holder.stray_envelopes import adopt_envelope_batches
 from fedlap.protocol import key_holder_messages as api
@@ -96,15 +94,14 @@ async def run_key_holder(directory: Path, stop_requested: asyncio.Event | None =
     """Run until cancelled, or after `stop_requested` until the rounds that were due are committed."""
     async with open_node(directory) as node:
         await asyncio.to_thread(compile_kernels)
-        with ThreadPoolExecutor(node.config.thread_count, "masks") as executor:
-            key_holder = KeyHolder(node, executor)
-            await run_until_first_exit(
-                key_holder.run(), key_holder.wait_for_stop(stop_requested or asyncio.Event())
-            )
+        key_holder = KeyHolder(node)
+        await run_until_first_exit(
+            key_holder.run(), key_holder.wait_for_stop(stop_requested or asyncio.Event())
+        )
 
 
 class KeyHolder:
-    def __init__(self, node: NodeContext, executor: Executor) -> None:
+    def __init__(self, node: NodeContext) -> None:
         if (policy := node.config.key_holder_policy) is None:
             raise InvalidInputError(f"the node.toml of {node.config.node_id} has no key_holder_policy")
         identity_keys = tuple(map(encode_raw_public_key, node.credentials.identity_public_keys))
@@ -119,7 +116,6 @@ class KeyHolder:
             node, is_recovering=lambda: self._replication.get_status().role == "recovering"
         )
         self._owner: KeyHolderRevocations | None = None
-        self._executor = executor
         self._terms: Terms[KeyHolderLeader] = Terms(self._replication, node.config)
         self._state = KeyHolderState()
         self._load_error: str | None = None
@@ -127,7 +123,7 @@ class KeyHolder:
         self._handover_time = -math.inf
         self._stop_holds = StopHolds()
         self._verdicts = Counter(
-            "fedlap_key_holder_verdicts", "Range checks by verdict.", ["verdict"], registry=node.metrics
+            "fedlap_key_holder_verdicts", "Checked updates by verdict.", ["verdict"], registry=node.metrics
         )
         Gauge("fedlap_key_holder_jobs", "Jobs whose key is held.", registry=node.metrics).set_function(
             lambda: len(self._state.jobs)
@@ -135,6 +131,9 @@ class KeyHolder:
         Gauge(
             "fedlap_key_holder_released_round", "Highest unmasked round of those jobs.", registry=node.metrics
         ).set_function(lambda: max((job.released_round for job in self._state.jobs.values()), default=0))
+        Gauge(
+            "fedlap_key_holder_backlog_seconds", "Estimated time for the queued masks.", registry=node.metrics
+        ).set_function(lambda: leader.rounds.pool.backlog_seconds if (leader := self._terms.leader) else 0.0)
 
     async def run(self) -> None:
         await self._receiver.store.load_files()
@@ -172,11 +171,10 @@ class KeyHolder:
 
     async def _lead(self, leadership: Leadership) -> None:
         identity_key = load_signing_key(self._node.credentials.identity_private_key)
-        cache = RoundCache(self._blobs.read_blob, self._executor)
         leader = KeyHolderLeader(
             leadership,
             self._blobs,
-            cache,
+            self._node.config.thread_count,
             self._node.verifier,
             self._revocations,
             identity_key,
@@ -300,7 +298,7 @@ class KeyHolder:
                 return web.Response(body=reply.data.cast("B"))
             if isinstance(message, api.ReleaseRequest) and reply == api.Release(message.contributions):
                 return create_response()
-            for result in reply.results if isinstance(reply, api.CheckReply) else ():
+            for result in filter(None, reply.results) if isinstance(reply, api.CheckReply) else ():
                 self._verdicts.labels(result.verdict).inc()
             return create_response(reply)
 

@@ -166,6 +166,7 @@ class KeyHolderStore:
         self._ledgers = {key: item for key, item in self._ledgers.items() if key in tag_keys}
         self._released_rounds = {key: item for key, item in self._released_rounds.items() if key in tag_keys}
         self.budgets.discard_closed_rounds(state)
+        self._cache.discard_closed_rounds(state)
 
     async def _write_changes(
         self, state: KeyHolderState, changes: Iterable[Change], actor: Actor | None
@@ -297,7 +298,7 @@ class KeyHolderStore:
             state = replace(state, cost_ledger=await self.cost_ledger.write_union(batch))
             job = replace(job, release_entry_id=entry.id)
         release_digest = await self._blobs.write_blob(encode_message(release))
-        draw_secrets = await self._cache.load_draw_secrets(job, round_number)
+        draw_secrets = (await self._cache.load_round(job, round_number)).settings.draw_secrets
         job = job.record_release(descriptor, round_number, release_digest, draw_secrets)
         enrolled_count = state.issuer_counts.count_all_clients(
             max(self.loaded_enrolled_count, state.enrolled_count)

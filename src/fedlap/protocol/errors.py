@@ -78,6 +78,12 @@ class RepairPendingError(UnavailableError):
     code = "repair_pending"
 
 
+class OverloadedError(UnavailableError):
+    """The leader's queue has no capacity. The caller returns to the same node after `retry_after_seconds`."""
+
+    code = "overloaded"
+
+
 class TokenRefusedError(UnavailableError):
     """One replica gives no status because it refuses the token. Its clock or its keys may be the cause."""
 

@@ -4,7 +4,7 @@ from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
-from fedlap.protocol.encoding import Count, Digest, Identifier, Message
+from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.privacy import EnvelopeKey, Key, PrivacyPolicy
@@ -20,7 +20,7 @@ RECORDED_RELEASE_PATH = "/key-holder/v1/releases/recorded"  # RoundReference -> 
 RELEASE_PATH = "/key-holder/v1/releases"  # ReleaseRequest -> empty, or an earlier Release; 409 if refused
 MASK_SUM_PATH = "/key-holder/v1/releases/sum"  # MaskSumRequest -> little-endian words
 # For aggregators. An envelope's first verdict is durable before it is sent, and final.
-CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply
+CHECK_PATH = "/key-holder/v1/checks"  # CheckRequest -> CheckReply; 503 "overloaded" if nothing was answered
 # For whoever runs the key holders, who may also call KEY_LIST_PATH and END_PATH.
 ENROLLED_COUNT_PATH = "/key-holder/v1/enrolments"  # EnrolledCount -> empty
 
@@ -209,6 +209,8 @@ class CheckRequest(Message, frozen=True):
     round: RoundReference
     queries: Annotated[tuple[RangeQuery, ...], msgspec.Meta(max_length=MAX_QUERIES_PER_REQUEST)]
     hints: Annotated[tuple[UploadHint, ...], msgspec.Meta(max_length=MAX_QUERIES_PER_REQUEST)] = ()
+    max_wait_seconds: Seconds | None = None
+    """For the masks of `queries`. Those that take longer stay in the key holders' queue."""
 
 
 class CheckResult(Message, frozen=True):
@@ -218,7 +220,10 @@ class CheckResult(Message, frozen=True):
 
 
 class CheckReply(Message, frozen=True):
-    results: tuple[CheckResult, ...]
+    results: tuple[CheckResult | None, ...]
+    """None for a query that has no verdict yet, and must be sent again."""
+    term_id: str = ""
+    """It changes when the key holders have lost the earlier hints."""
 
 
 class ReleaseRequest(Message, frozen=True):

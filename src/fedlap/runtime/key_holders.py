@@ -49,6 +49,7 @@ _CONNECT_TIMEOUT = aiohttp.ClientTimeout(sock_connect=10.0)
 # No round has this number, so the answer about it is short.
 _UNUSED_ROUND = 2**31 - 1
 _POLL_BACKOFF_FACTOR = 4
+_MAX_UNPROBED_SIZE_BYTES = 2**15
 _MAX_LEADER_POLL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
@@ -219,7 +220,10 @@ class KeyHolderClient:
         await self._post(api.END_PATH, api.EndRequest(tuple(envelope_keys)))
 
     async def check_updates(self, request: api.CheckRequest, timeout_seconds: float) -> api.CheckReply:
-        return await self._call(api.CHECK_PATH, request, api.CheckReply, timeout_seconds)
+        """Raise OverloadedError at once. Other failures are retried."""
+        probe = api.CheckRequest(request.round, ())
+        reply = await self._post(api.CHECK_PATH, request, timeout_seconds, probe=probe)
+        return decode_message(reply, api.CheckReply)
 
     async def get_recorded_release(
         self, reference: api.RoundReference, timeout_seconds: float
@@ -262,7 +266,9 @@ class KeyHolderClient:
         message: object,
         timeout_seconds: float = _ADMINISTRATION_TIMEOUT_SECONDS,
         reply_word_count: int = 0,
+        probe: object = None,
     ) -> bytes:
+        """A large `message` is repeated only to a key holder that has just answered the small `probe`."""
         http, body = self.get_http_client(), encode_message(message)
         http = http.bulk_client if path in (api.RELEASE_PATH, api.MASK_SUM_PATH) else http
         poll_seconds = min(timeout_seconds, _MAX_LEADER_POLL_SECONDS)
@@ -270,17 +276,20 @@ class KeyHolderClient:
         timeout = self._round_timeouts[path, magnitude] if path in _ROUND_PATHS else AdaptiveTimeout()
         limit_seconds = timeout.get_seconds(2 * timeout_seconds)
         reports: Sequence[ReplicaReport] = ()
-        slow_write_count = 0
+        slow_write_count, attempt_numbers = 0, itertools.count()
+
+        async def post_body(url: str, data: bytes) -> bytes:
+            async with http.request("POST", url + path, data=data, timeout=_CONNECT_TIMEOUT) as reply:
+                return await reply.read()
 
         async def send_request(url: str) -> bytes:
             nonlocal limit_seconds, slow_write_count
             sent_time = time.monotonic()
             try:
-                async with (
-                    asyncio.timeout(limit_seconds),
-                    http.request("POST", url + path, data=body, timeout=_CONNECT_TIMEOUT) as reply,
-                ):
-                    data = await reply.read()
+                async with asyncio.timeout(limit_seconds):
+                    if next(attempt_numbers) and probe and len(body) > _MAX_UNPROBED_SIZE_BYTES:
+                        await post_body(url, encode_message(probe))
+                    data = await post_body(url, body)
             except TimeoutError:
                 timeout.record_duration(limit_seconds)
                 if path in _WRITE_PATHS and limit_seconds < _MAX_WRITE_TIMEOUT_SECONDS:

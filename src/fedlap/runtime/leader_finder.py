@@ -6,7 +6,13 @@ import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
-from fedlap.protocol.errors import FedlapError, RepairPendingError, UnauthenticatedError, UnavailableError
+from fedlap.protocol.errors import (
+    FedlapError,
+    OverloadedError,
+    RepairPendingError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from fedlap.runtime.retry import Backoff
 
 ResultT = TypeVar("ResultT")
@@ -31,7 +37,7 @@ class LeaderFinder:
     ) -> ResultT:
         """Retry `operation(url)`. `retry_seconds` start at the first failure after `get_progress` changed.
 
-        A RepairPendingError counts as progress.
+        A RepairPendingError counts as progress. An OverloadedError is raised at once.
 
         One node's UnauthenticatedError may be due to its clock or its outdated keys. It is raised only if
         that node is the leader, or once all nodes were asked and a majority refuses.
@@ -44,6 +50,8 @@ class LeaderFinder:
             url = self._leader_url
             try:
                 return await operation(url)
+            except OverloadedError:
+                raise
             except RepairPendingError as error:
                 logger.warning("waiting, because %s", error)
                 progress = -1

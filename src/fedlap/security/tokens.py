@@ -210,6 +210,9 @@ class TokenVerifier:
         self._revocations: Container[str] = ()
         self._require_current: Callable[[Identity], Awaitable[None]] | None = None
 
+    def list_keys(self) -> list[TokenKey]:
+        return [key for key, _ in self._keys]
+
     def set_revocations(
         self, entries: Container[str], require_current: Callable[[Identity], Awaitable[None]] | None = None
     ) -> None:
@@ -261,7 +264,12 @@ class TokenVerifier:
 
     def verify_token(self, token: str, unix_seconds: float | None = None) -> Identity:
         """Return the token's identity at `unix_seconds`, by default now, or raise UnauthenticatedError."""
-        identity, expiry_unix_seconds = self._get_verified(token)
+        return self.require_valid(*self._get_verified(token), unix_seconds)
+
+    def require_valid(
+        self, identity: Identity, expiry_unix_seconds: float, unix_seconds: float | None = None
+    ) -> Identity:
+        """The part of verify_token that follows verify_signature, which another process may have run."""
         if not (self._get_time() if unix_seconds is None else unix_seconds) < expiry_unix_seconds:
             raise RejectedTokenError(identity, "token_expired")
         self._refuse_revoked(identity)
@@ -270,7 +278,7 @@ class TokenVerifier:
     def _get_verified(self, token: str) -> tuple[Identity, float]:
         entry = self._verified.get(token)
         if entry is None:
-            entry = self._verified[token] = self._verify_signature(token)
+            entry = self._verified[token] = self.verify_signature(token)
             if len(self._verified) > _MAX_CACHED_TOKENS:
                 self._verified.popitem(last=False)
         return entry
@@ -311,7 +319,8 @@ class TokenVerifier:
     def _has_revocation(self, entry: str) -> bool:
         return entry in self._fixed_revocations or entry in self._revocations
 
-    def _verify_signature(self, bound_token: str) -> tuple[Identity, float]:
+    def verify_signature(self, bound_token: str) -> tuple[Identity, float]:
+        """Return the token's identity and its expiry in Unix seconds, whether or not it is still valid."""
         token, separator, proof = bound_token.partition(_PROOF_SEPARATOR)
         reason = "the token is not signed by a trusted key"
         # Several entries can have one public key, with different audiences, issuers or roles.

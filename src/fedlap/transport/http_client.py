@@ -356,4 +356,5 @@ async def _read_error(response: aiohttp.ClientResponse) -> FedlapError:
     for error_type in _ERROR_TYPES:
         if error_type.code == reply.code:
             return error_type(reply.message)
-    return UnavailableError(reply.message, reply.retry_after_seconds, reply.leader_url)
+    error_class = errors.OverloadedError if reply.code == errors.OverloadedError.code else UnavailableError
+    return error_class(reply.message, reply.retry_after_seconds, reply.leader_url)

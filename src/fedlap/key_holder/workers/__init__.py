@@ -1,0 +1,1 @@
+"""The workers that open envelopes and sum masks for the leader, and the queue that feeds them."""
