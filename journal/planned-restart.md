@@ -74,7 +74,7 @@ Its checker made one report: a coordinator exited with status 143 instead of 0. 
 ## A failover of the key holders
 
 Two threads sum masks ahead, because more delay the envelope checks. A new leader used the same two for all recorded masks. It now uses every thread for those, and for a release.
-2,000 masks of 3.1M words took 3.18, 3.14 and 3.18 s on two threads, and 2.22, 2.32 and 2.36 s on three, which is all that I had ([script](experiments/format/mask_threads.py)).
+2,000 masks of 3.1M words took 3.18, 3.14 and 3.18 s on two threads, and 2.22, 2.32 and 2.36 s on three, which is all that I had (`journal/experiments/format/mask_threads.py` in commit 5ec8c67f).
 Followers that sum ahead would remove the delay, at three times the key holders' CPU time in every round. Not built.
 
 ## A leader's stop

@@ -9,6 +9,7 @@ from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, compute_
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker
+from fedlap.key_holder.workers.tasks import RoundTasks
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.runtime.key_holders import KeyHolderClient
@@ -145,11 +146,9 @@ async def test_an_update_waits_on_its_aggregator_while_the_key_holders_are_unrea
 
 
 async def test_the_key_holders_get_a_hint_while_the_body_is_arriving(leader, monkeypatch):
-    hints, prepare_check = [], EnvelopeChecker.prepare_check
+    hints, open_envelopes = [], RoundTasks.open_envelopes
     monkeypatch.setattr(
-        EnvelopeChecker,
-        "prepare_check",
-        lambda checker, hint: hints.append(hint) or prepare_check(checker, hint),
+        RoundTasks, "open_envelopes", lambda tasks, batch: hints.extend(batch) or open_envelopes(tasks, batch)
     )
     payload = leader.encode_update("client-0", 1, DELTA)
     request, resume = await start_stalled_upload(leader, "client-0", 1, payload, len(payload) - 100)
