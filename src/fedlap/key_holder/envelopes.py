@@ -111,9 +111,8 @@ class EnvelopeChecker:
         opened = self._opened.get(key := _compute_key(query)) or self._surplus.get(key)
         if opened is None or not self._is_credential_valid(opened):
             return None
-        verdict: Verdict = "repeated"  # The ledger answers with the recorded one.
-        if opened.verifier is not None:
-            verdict = "accepted" if opened.verifier.is_valid(query) else "values"
+        if not isinstance(verdict := opened.verifier, str):
+            verdict = "accepted" if verdict.is_valid(query) else "values"
         return CheckedEnvelope(
             envelope_digest=opened.mask.envelope_digest,
             update_digest=query.update_digest,
@@ -124,10 +123,10 @@ class EnvelopeChecker:
             set_index=opened.mask.set_index,
         )
 
-    def discard_verifier(self, query: RangeQuery) -> None:
-        """Call it once the envelope's verdict is recorded. The verifier takes most of its memory."""
+    def discard_verifier(self, query: RangeQuery, recorded_verdict: Verdict) -> None:
+        """The verifier takes most of an envelope's memory."""
         if opened := self._opened.get(key := _compute_key(query)):
-            self._opened[key] = opened._replace(verifier=None)
+            self._opened[key] = opened._replace(verifier=recorded_verdict)
 
     async def open_envelopes(self, worker: Worker, keys: list[bytes], cost: float) -> None:
         hints = [self._unopened[key][0] for key in keys]

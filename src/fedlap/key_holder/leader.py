@@ -307,7 +307,7 @@ class KeyHolderLeader:
         results = await self._record_checks(request.round, envelopes)
         for query, envelope, result in zip(queries.values(), envelopes, results, strict=True):
             if envelope and result.credential_tag:
-                checker.discard_verifier(query)
+                checker.discard_verifier(query, result.verdict)
                 cached.sum.require_terms(list_masks([envelope]))
         return dict(zip(queries, results, strict=True))
 

@@ -14,7 +14,7 @@ from fedlap.key_holder.mask_sums import Mask, NoiseSegment, PartialSum, Term
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import RoundReference, UploadHint
+from fedlap.protocol.key_holder_messages import RoundReference, UploadHint, Verdict
 from fedlap.security.tokens import Identity, TokenKey, TokenVerifier
 
 MAX_CACHED_ENVELOPES_PER_CREDENTIAL = 3
@@ -40,8 +40,8 @@ class OpenedEnvelope(NamedTuple):
     mask: Mask
     identity: Identity
     expiry_unix_seconds: float
-    verifier: NormVerifier | None
-    """None once the envelope's verdict is recorded."""
+    verifier: NormVerifier | Verdict
+    """The leader replaces it by the recorded verdict."""
     is_summed: bool
     """The worker has added `mask` to its part of the sum."""
 
