@@ -90,9 +90,7 @@ class LocalRun:
         self._fault_tasks: asyncio.TaskGroup | None = None
         policy = scenario.create_policy()
         period = "month" if scenario.create_job_spec().periods else None
-        options = PolicyOptions(
-            policy.min_sum_size, 0, policy.allow_plain_updates, policy.job_epsilon, math.inf, period
-        )
+        options = PolicyOptions(policy.min_sum_size, 0, policy.job_epsilon, math.inf, period)
         create_cluster(
             cluster,
             str(scenario.cluster.coordinators),

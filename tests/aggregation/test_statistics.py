@@ -19,13 +19,13 @@ from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.codec.update import HEADER_SIZE_BYTES, STATISTICS_SIZE_BYTES, InvalidUpdateError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
-from tests.coordinator.jobs import PARAMETER_COUNT, create_job
+from tests.coordinator.jobs import PARAMETER_COUNT, create_unplanned_job
 from tests.support.masking import BASE_DIGEST, MaskedJob
 from tests.support.statistics import sum_statistics
 
 LAST_ROUND = 40
 EXACT_JOBS = {
-    "plain": create_job()[0],
+    "plain": create_unplanned_job()[0],
     "masked": MaskedJob(rounds=LAST_ROUND, clients_per_round=5).descriptor,
 }
 EXTREME_VALUES = (-1e30, -0.3, 0.0, 0.77, 1e30, math.inf, math.nan)

@@ -20,9 +20,7 @@ async def commit_rounds(leader, round_count):
     """Return (digest, bits) of each revision of block 0."""
     history = {leader.chain.manifests[-1].blocks[0]: leader.blocks[0]}
     for _ in range(round_count):
-        number = leader.chain.latest_version + 1
-        await leader.send_upload("client", number, leader.create_payload(number, number))
-        await leader.seal_round(number)
+        await leader.commit_version(await leader.freeze_round(leader.chain.latest_version + 1))
         history[leader.chain.manifests[-1].blocks[0]] = leader.blocks[0]
     return list(history.items())
 

@@ -94,11 +94,8 @@ async def test_validation_awaits_a_slow_cluster_and_names_what_it_cannot_check(
     assert "not checked" in (await asyncio.to_thread(run_command, "job", "validate", job_path)).output
 
 
-async def test_validation_needs_key_holders_for_a_masked_job_only(job_path, tmp_path):
+async def test_validation_needs_key_holders(job_path, tmp_path):
     async with run_cluster(tmp_path / "cluster", key_holder_count=0) as cluster:
         await cluster.operator.list_jobs()
         with pytest.raises(InvalidInputError, match="needs key holders"):
             await asyncio.to_thread(run_command, "job", "validate", job_path)
-        job_path.write_text(f"{job_path.read_text()}secure_aggregation = false\n")
-        result = await asyncio.to_thread(run_command, "job", "validate", job_path)
-        assert result.exit_code == 0 and "no key holders." in result.output

@@ -20,7 +20,7 @@ from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol.job import Comparison
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
-from tests.coordinator.jobs import create_job
+from tests.coordinator.jobs import create_unplanned_job
 from tests.support.masking import MaskedJob
 
 ROUND_COUNT = 60
@@ -46,7 +46,7 @@ def plan_job(cohort, kind="training"):
         settings["privacy_epsilon"] = cohort.epsilon
     if kind == "training":
         return MaskedJob(10**6, policy, block_count=10, rounds=ROUND_COUNT, **settings).descriptor
-    job, _ = create_job(kind=kind, rounds=1, min_updates=count, **settings)
+    job, _ = create_unplanned_job(kind=kind, rounds=1, min_updates=count, **settings)
     comparison = Comparison(baseline="a@0", candidate="a@1", baseline_blocks=(), stripe_count=1)
     return add_masking(replace(job, comparison=comparison), policy, BLANK_KEY, count)
 

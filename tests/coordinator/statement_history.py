@@ -111,7 +111,8 @@ class History(Planner):
         self.holders.policy = policy
         await self.holders.restart()
 
-    async def submit_job(self, origin=None, is_release_0_5_0=False, **settings):
+    async def submit_job(self, origin=None, is_release_0_5_0=False, is_plain=False, **settings):
+        """`is_plain`: a job without masks, which only earlier releases ran."""
         job_id, state = f"job-{len(self.jobs)}", self.store.state
         spec, parent = replace(self._template.spec, **settings), origin and origin.descriptor
         job = create_descriptor(job_id, spec, self._template.layout, parent and f"{parent.job_id}@0")
@@ -121,8 +122,8 @@ class History(Planner):
             side_effect=lambda digest, _: self._contributions[digest],
         ):
             reply = await fetch_policy(self, account, parent and parent.job_id, None, spec.periods)
-        job = plan_job(job, reply, parent)
-        if job.masking:
+        if not is_plain:
+            job = plan_job(job, reply, parent)
             key = await self.holders.leader.create_key(api.KeyRequest(job_id))
             content = json.loads(encode_message(replace(job, masking=replace(job.masking, envelope_key=key))))
             for name in (

@@ -10,8 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import failpoints
-from fedlap.aggregation import create_scheme
-from fedlap.codec.update import compute_update_size
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.coordinator.aggregators.pool import AggregatorPool, IncompleteRound
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.diagnosis import diagnose_cluster
@@ -21,6 +20,7 @@ from fedlap.protocol.job import JobSpec
 from fedlap.protocol.node_messages import AggregatorStatus, JobProgress, MergeRequest, RoundProgress
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase, wait_for_status
 from tests.coordinator.test_budget_shortage import load_descriptor
+from tests.support.aggregators import compute_update_size
 from tests.support.disk_faults import flip_bit
 from tests.support.masking import MaskedJob
 from tests.support.trainer import TinyTrainer, submit_tiny_job
@@ -75,7 +75,7 @@ async def test_a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stri
     async with run_servers(tmp_path / "probe") as operator:
         await submit_tiny_job(operator, tmp_path / "model", spec, parameter_count=2**16)
         job = await load_descriptor(operator, tmp_path, "tiny")
-    spool_limit_bytes = 3 * create_scheme(job, "0" * 64).compute_update_size(
+    spool_limit_bytes = 3 * MaskedScheme(job, "0" * 64).compute_update_size(
         job.count_parameters(1), job.masking.max_stripes
     )
     stripe_count = count_storable_stripes(job, 1, 4, [spool_limit_bytes])
@@ -103,9 +103,9 @@ async def test_a_round_commits_when_the_last_spool_holds_it_only_with_fewer_stri
     assert status.reason_code == "finished"
 
 
-async def test_plain_job_finishes_although_each_spool_holds_one_update(tmp_path):
-    spec = JobSpec(rounds=2, clients_per_round=4, min_updates=4, local_steps=4, secure_aggregation=False)
-    spool_limit_bytes = compute_update_size(2**12, 4) * 3 // 2
+async def test_job_finishes_although_each_spool_holds_one_update(tmp_path):
+    spec = JobSpec(rounds=2, clients_per_round=4, min_updates=4, local_steps=4)
+    spool_limit_bytes = compute_update_size(2**12) * 3 // 2
     async with (
         run_servers(tmp_path, spool_limit_bytes=spool_limit_bytes) as operator,
         run_clients(tmp_path, [TinyTrainer(step_seconds=0.01) for _ in range(4)]),

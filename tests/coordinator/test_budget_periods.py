@@ -22,7 +22,7 @@ from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.client.test_privacy import ENROLMENT, create_private_chain
-from tests.coordinator.jobs import create_job
+from tests.coordinator.jobs import create_unplanned_job
 from tests.coordinator.test_budget_planning import run_planner
 
 POLICY = PrivacyPolicy(min_sum_size=2, budget_period="month", budget_start=date(2027, 1, 1))
@@ -166,9 +166,7 @@ def test_compute_epsilon_inverts_compute_max_cost(epsilon):
 def test_a_validation_without_a_cluster_assumes_the_budget_period_that_the_job_names(
     periods, cohort_size, epsilon
 ):
-    job, _ = create_job(
-        clients_per_round=cohort_size, privacy_epsilon=epsilon, periods=periods, secure_aggregation=True
-    )
+    job, _ = create_unplanned_job(clients_per_round=cohort_size, privacy_epsilon=epsilon, periods=periods)
     text = describe_privacy(plan_job(job, choose_default_policy(job.spec)))
     assert f"{periods[-1]}: epsilon {epsilon or 8:g}," in text
     assert f"a client's epsilon is at most {epsilon or 8:g}." in text

@@ -105,9 +105,7 @@ async def test_an_evaluation_with_noise_runs_beside_its_unfinished_candidate(tmp
         'kind = "evaluation"\nbaseline = "first@1"\ncandidate = "first@3"\nclients_per_round = 2\n'
         'privacy_epsilon = 0.5\neligibility = { locale = ["de"] }'
     )
-    spec = replace(
-        SPEC, rounds=10_000, upload_bits=16, eligibility={"locale": "en"}, secure_aggregation=False
-    )
+    spec = replace(SPEC, rounds=10_000, upload_bits=16, eligibility={"locale": "en"})
     async with run_fleet(tmp_path, ["de", "de", "en", "en"], spec) as operator:
         output = (await run_command(tmp_path, "job", "validate", path)).stdout
         assert "Eligible clients: 2 of 4" in output and "epsilon 0.5" in output

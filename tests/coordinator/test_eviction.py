@@ -109,7 +109,7 @@ async def test_a_later_leader_reports_a_dead_aggregator_until_it_is_drained_whil
         return [health.node_id for health in await list_health() if health.held_update_count]
 
     async with run_cluster(tmp_path, 1, 2) as cluster:
-        spec = JobSpec(rounds=5, clients_per_round=2, local_steps=4, secure_aggregation=False)
+        spec = JobSpec(rounds=5, clients_per_round=2, local_steps=4)
         await submit_tiny_job(cluster.operator, tmp_path / "model", spec)
         devices = [Device(cluster.create_profile("device", name), tmp_path / name) for name in "ab"]
         devices[1].should_hold = lambda update: True

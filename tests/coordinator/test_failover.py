@@ -10,7 +10,7 @@ from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
-from tests.coordinator.test_reported_losses import ScriptedTrainer, run_job, scheme_parameter
+from tests.coordinator.test_reported_losses import ScriptedTrainer, run_job
 from tests.support.clients import Device, run_devices
 from tests.support.cluster import wait_until
 from tests.support.trainer import submit_tiny_job
@@ -47,7 +47,6 @@ async def test_a_change_of_leader_costs_no_client_its_invitation_or_its_deadline
     assert None not in first_deadlines
 
 
-@scheme_parameter
 @pytest.mark.parametrize(
     ("failed_step", "is_paused", "is_leader_changed"),
     [
@@ -59,7 +58,7 @@ async def test_a_change_of_leader_costs_no_client_its_invitation_or_its_deadline
     ],
 )
 async def test_a_pause_or_a_change_of_leader_in_the_last_round_keeps_the_losses_that_show_a_divergence(
-    tmp_path, monkeypatch, settings, failed_step, is_paused, is_leader_changed
+    tmp_path, monkeypatch, failed_step, is_paused, is_leader_changed
 ):
     failures, exchange_reports = [], CheckInService.exchange_reports
 
@@ -90,9 +89,7 @@ async def test_a_pause_or_a_change_of_leader_in_the_last_round_keeps_the_losses_
     trainers = [
         ScriptedTrainer(lambda count: 2.0 if count <= 5 else 30.0, 0.01, first_step_round=5) for _ in range(2)
     ]
-    spec = JobSpec(
-        rounds=8, clients_per_round=2, local_steps=4, update_rms=0.01, max_update_rms=0.02, **settings
-    )
+    spec = JobSpec(rounds=8, clients_per_round=2, local_steps=4, update_rms=0.01)
     async with run_servers(tmp_path) as operator, run_clients(tmp_path, trainers):
         await submit_tiny_job(operator, tmp_path / "model", spec)
         await wait_until(lambda: len(failures) == 1 + is_paused, 120)
@@ -104,5 +101,5 @@ async def test_a_pause_or_a_change_of_leader_in_the_last_round_keeps_the_losses_
 
 async def test_a_job_finishes_if_no_client_reports_its_last_loss(tmp_path):
     trainers = [ScriptedTrainer(lambda count: 2.0 if count <= 5 else None) for _ in range(2)]
-    status = await run_job(tmp_path, trainers, rounds=6, secure_aggregation=False)
+    status = await run_job(tmp_path, trainers, rounds=6)
     assert (status.reason_code, status.history[-1].train_loss) == ("finished", None)

@@ -320,7 +320,7 @@ def test_clients_that_never_deliver_do_not_delay_every_other_round(monkeypatch, 
         seed=seed,
         model=ModelTable(block_count=4, block_parameters=100_000),
         fleet=FleetTable(population=8, clients_per_round=4, train_seconds=12.0),
-        job={"secure_aggregation": False, "min_updates": 4},
+        job={"min_updates": 4},
     )
     service = Service(scenario, Assumptions())
     for client in list(service.clients.values())[:4]:
@@ -406,7 +406,7 @@ def test_rounds_that_end_early_do_not_shorten_the_training_of_equal_clients():
 
 
 def test_transfers_without_overlap_cost_time_but_no_steps():
-    job = {"overlap": False, "secure_aggregation": False, "upload_bits": 16, "download": "raw"}
+    job = {"overlap": False, "upload_bits": 16, "download": "raw"}
     figures = run_fleet(Assumptions(patch_bits=16), job=job, population=80)
     assert 3.0 < figures["effective_ratio"] < 3.9
     assert figures["counted_work"] > 0.98

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.sizing import job_plan
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.protocol import job as job_module
 from fedlap.protocol.errors import InvalidInputError
@@ -22,7 +21,7 @@ def create_extreme_submission(store, field):
     if field == "tenure_rounds":
         return JobSubmission("extreme", replace(SPEC, tenure_rounds=10**309), model)
     model = replace(model, layout=replace(model.layout, weight_rms=1e308))
-    return JobSubmission("extreme", replace(SPEC, local_steps=200, secure_aggregation=False), model)
+    return JobSubmission("extreme", replace(SPEC, local_steps=200), model)
 
 
 async def count_live_aggregators(operator):
@@ -38,21 +37,14 @@ async def test_an_extreme_value_is_refused_by_name(tmp_path, field):
             await operator.submit_job(create_extreme_submission(store, field), store.get_path)
 
 
-@pytest.mark.parametrize(
-    ("field", "expected_text"), [("tenure_rounds", "OverflowError"), ("weight_rms", "invalid JobDescriptor")]
-)
-async def test_an_extreme_job_that_an_earlier_release_accepted_pauses(
-    tmp_path, monkeypatch, field, expected_text
-):
+async def test_an_extreme_job_that_the_validation_misses_pauses(tmp_path, monkeypatch):
     monkeypatch.setattr(job_module, "_SETTING_LIMITS", {})
-    monkeypatch.setattr(job_module, "_MAX_WEIGHT_RMS", 1e308)
-    monkeypatch.setattr(job_plan, "_require_decodable", lambda job: None)
     store = BlobStore(tmp_path / "model")
     async with run_servers(tmp_path) as operator, run_clients(tmp_path, [TinyTrainer(), TinyTrainer()]):
         await submit_tiny_job(operator, tmp_path / "model", SPEC, "first")
-        await operator.submit_job(create_extreme_submission(store, field), store.get_path)
+        await operator.submit_job(create_extreme_submission(store, "tenure_rounds"), store.get_path)
         status = await wait_for_phase(operator, "extreme", "paused")
-        assert status.reason_code == "failed" and expected_text in status.reason
+        assert status.reason_code == "failed" and "OverflowError" in status.reason
 
         async def are_aggregators_live():
             return await count_live_aggregators(operator) == 2

@@ -23,10 +23,10 @@ class ConstantTrainer(TinyTrainer):
         return RoundResult(np.full(PARAMETER_COUNT, 2.0**-12, np.float32), example_count=1)
 
 
-async def test_failure_case_01_a_200_mb_block_travels_both_ways(tmp_path):
-    spec = JobSpec(
-        rounds=1, clients_per_round=2, overlap=False, upload_bits=16, download="raw", secure_aggregation=False
-    )
+async def test_failure_case_01_a_200_mb_block_travels_both_ways(tmp_path, monkeypatch):
+    # The trainer takes no time, so the clients would choose the fewest stripes.
+    monkeypatch.setattr("fedlap.aggregation.masking.masked._MAX_WIDTH_COUNT", 1)
+    spec = JobSpec(rounds=1, clients_per_round=2, overlap=False, upload_bits=16, download="raw")
     async with run_cluster(tmp_path / "cluster", 1, 1) as cluster:
         model = await submit_tiny_job(
             cluster.operator, tmp_path / "model", spec, block_count=1, parameter_count=PARAMETER_COUNT
@@ -40,7 +40,9 @@ async def test_failure_case_01_a_200_mb_block_travels_both_ways(tmp_path):
     for device in devices:
         final_digests = device.list_events(events.ManifestVerified)[-1].manifest.blocks
         assert device.get_trainer_checksums() == final_digests != model.block_digests
-        assert device.list_events(events.UpdateEncoded)[0].update.payload.size_bytes > 2 * PARAMETER_COUNT
+        assert (
+            device.list_events(events.UpdateEncoded)[0].update.payload.size_bytes > 12 / 8 * PARAMETER_COUNT
+        )
         assert (
             sum(event.size_bytes for event in device.list_events(events.DownloadEnded)) >= 4 * PARAMETER_COUNT
         )

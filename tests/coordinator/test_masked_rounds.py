@@ -80,9 +80,7 @@ def recorder(monkeypatch):
 
 
 def create_spec(rounds, **settings):
-    return JobSpec(
-        **{"rounds": rounds, "clients_per_round": 4, "local_steps": 4, "secure_aggregation": True} | settings
-    )
+    return JobSpec(**{"rounds": rounds, "clients_per_round": 4, "local_steps": 4} | settings)
 
 
 def create_trainers():
@@ -161,12 +159,10 @@ async def test_updates_whose_envelopes_the_key_holders_lack_are_sent_again(tmp_p
 
 async def test_a_job_that_the_policy_forbids_is_refused_with_the_fix(tmp_path):
     async with run_servers(tmp_path, policy=PrivacyPolicy(min_sum_size=5)) as operator:
-        for settings, message in (
-            ({}, r"below the key holders' minimum sum size \(5\): raise it"),
-            ({"secure_aggregation": False}, "--allow-plain-updates"),
+        with pytest.raises(
+            InvalidInputError, match=r"below the key holders' minimum sum size \(5\): raise it"
         ):
-            with pytest.raises(InvalidInputError, match=message):
-                await submit_tiny_job(operator, tmp_path / "model", create_spec(2, **settings))
+            await submit_tiny_job(operator, tmp_path / "model", create_spec(2))
         assert not (await operator.list_jobs()).jobs
         for _ in range(2):
             await submit_tiny_job(operator, tmp_path / "model", create_spec(2, clients_per_round=5))
@@ -237,32 +233,6 @@ async def test_stricter_policy_pauses_a_running_job_until_it_is_relaxed(tmp_path
             await wait_for_status(
                 operator, "tiny", lambda item: item.latest_version > paused.latest_version + 2
             )
-
-
-@pytest.mark.parametrize(
-    ("options", "reason"),
-    [
-        (PolicyOptions(allow_plain_updates=False), "does not allow plain updates"),
-        (PolicyOptions(max_total_epsilon=8), "does not allow plain updates"),
-        (PolicyOptions(min_sum_size=4), "below the minimum sum size 4"),
-    ],
-)
-async def test_stricter_policy_pauses_a_plain_job_which_runs_without_key_holders(tmp_path, options, reason):
-    tasks, holders = {}, tmp_path / "key-holders"
-    async with (
-        run_servers(tmp_path, lambda node_id: tasks.update({node_id: asyncio.current_task()})) as operator,
-        run_clients(tmp_path, create_trainers()),
-    ):
-        await submit_tiny_job(operator, tmp_path / "model", create_spec(10_000, secure_aggregation=False))
-        tasks["key-holder-1"].cancel()
-        await asyncio.wait([tasks["key-holder-1"]])
-        version = (await operator.get_job("tiny")).latest_version
-        await wait_for_status(operator, "tiny", lambda status: status.latest_version > version + 2)
-        change_policy(holders, options)
-        async with run_tasks([run_key_holder(holders / "nodes" / "key-holder-1")]):
-            assert reason in (await wait_for_phase(operator, "tiny", "paused")).reason
-            await operator.control_job("tiny", "resume")
-            assert reason in (await wait_for_phase(operator, "tiny", "paused")).reason
 
 
 async def test_uploads_of_a_job_that_the_key_holders_refuse_show_no_failed_link(tmp_path, monkeypatch):

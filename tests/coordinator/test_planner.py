@@ -3,7 +3,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.coordinator.scheduling.planner import FleetEstimate, count_storable_stripes, plan_round
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -76,7 +76,7 @@ def test_stripes_are_limited_to_those_that_the_minimum_sum_size_can_send(clients
 
 def test_updates_narrow_to_what_the_spools_hold():
     job = MaskedJob(policy=PrivacyPolicy(), clients_per_round=100, upload_bits=4).descriptor
-    scheme, half_count = create_scheme(job, "0" * 64), job.stripe_count // 2
+    scheme, half_count = MaskedScheme(job, "0" * 64), job.stripe_count // 2
     full_bytes, half_bytes = (
         scheme.compute_update_size(job.count_parameters(1), count) for count in (job.stripe_count, half_count)
     )

@@ -15,7 +15,10 @@ from tests.coordinator.jobs import create_job, create_summary
 from tests.support.masking import MaskedJob
 from tests.support.statistics import create_history
 
-JOBS = {"plain": create_job(rounds=60)[0], "masked": MaskedJob(rounds=60, clients_per_round=4).descriptor}
+JOBS = {
+    "cohort_10": create_job(rounds=60)[0],
+    "cohort_4": MaskedJob(rounds=60, clients_per_round=4).descriptor,
+}
 job_parameter = pytest.mark.parametrize("job", JOBS.values(), ids=JOBS)
 
 
@@ -106,7 +109,7 @@ def test_a_majority_of_losses_that_are_not_finite_pauses_the_job(job):
 
 @pytest.mark.parametrize("cohort_size", [3, 5, 10])
 def test_the_spread_of_a_small_changing_cohort_rarely_pauses_a_job(cohort_size):
-    job, generator = JOBS["plain"], np.random.default_rng(0)
+    job, generator = JOBS["cohort_10"], np.random.default_rng(0)
     members = [lambda version: -0.005 * version + generator.normal(0, 0.1)] * cohort_size
     assert not any(find_pause_round(job, create_history(job, lambda number: members)) for _ in range(30))
 
@@ -128,7 +131,7 @@ def test_the_limitation_says_when_no_check_is_possible():
     def get_limitation(job, members):
         return assess_quality(set_factor(job, 1.05), create_history(job, lambda number: members)).limitation
 
-    assert "too few clients report a held-out loss, so" in get_limitation(JOBS["plain"], [None] * 3)
+    assert "too few clients report a held-out loss, so" in get_limitation(JOBS["cohort_10"], [None] * 3)
     small_job = MaskedJob(rounds=30, clients_per_round=5, privacy_epsilon=8).descriptor
     assert "privacy noise, so the self-pause cannot" in get_limitation(small_job, [create_member(2)] * 5)
     large_job = MaskedJob(10**6, PrivacyPolicy(), block_count=30, rounds=30, clients_per_round=100).descriptor

@@ -154,12 +154,9 @@ def test_evaluations_of_few_local_steps_are_at_most_half_of_the_job_apart(round_
     assert set(range(round_count, 3, -50)) <= set(rounds)
 
 
-@pytest.mark.parametrize(
-    "settings", [{"gain_clip": 0.2, "secure_aggregation": False}, {"gain_clip": 0.02}], ids=["plain", "small"]
-)
-def test_a_gain_clip_that_is_ignored_or_disables_the_pause_is_refused(settings):
+def test_a_gain_clip_that_disables_the_pause_is_refused():
     with pytest.raises(InvalidInputError, match="gain_clip"):
-        create_job(**settings)
+        create_job(gain_clip=0.02)
 
 
 def test_the_planned_gain_clip_exceeds_the_margin_of_the_pause():

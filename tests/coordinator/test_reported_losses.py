@@ -10,10 +10,6 @@ from fedlap.protocol.job import JobSpec
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_status
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
-scheme_parameter = pytest.mark.parametrize(
-    "settings", [{}, {"secure_aggregation": False}], ids=["masked", "plain"]
-)
-
 
 class ScriptedTrainer(TinyTrainer):
     """`get_loss` gets the number of rounds so far. The held-out loss adds the distance from version 0."""
@@ -50,10 +46,9 @@ async def run_job(tmp_path, trainers, **settings):
         return await wait_for_status(operator, "tiny", lambda status: status.phase in ("paused", "finished"))
 
 
-@scheme_parameter
-async def test_training_loss_is_the_mean_and_is_only_displayed(tmp_path, settings):
+async def test_training_loss_is_the_mean_and_is_only_displayed(tmp_path):
     trainers = [ScriptedTrainer(lambda count: 1.0), ScriptedTrainer(lambda count: 4.0 if count < 6 else 30.0)]
-    status = await run_job(tmp_path, trainers, rounds=14, **settings)
+    status = await run_job(tmp_path, trainers, rounds=14)
     assert [summary.train_loss for summary in status.history] == [2.5] * 5 + [15.5] * 9
     assert status.reason_code == "finished"
 
@@ -114,8 +109,7 @@ async def test_replacements_during_a_pause_do_not_pause_the_job_again(tmp_path):
     assert status.phase == "running"
 
 
-@scheme_parameter
-async def test_the_finished_job_states_the_gain_that_its_clients_measured(tmp_path, settings):
+async def test_the_finished_job_states_the_gain_that_its_clients_measured(tmp_path):
     class DecayTrainer(TinyTrainer):
         """Its update is the same for every step count, because a deadline can cut the steps."""
 
@@ -129,15 +123,14 @@ async def test_the_finished_job_states_the_gain_that_its_clients_measured(tmp_pa
 
     losses = []
     trainers = [RecordingTrainer(step_seconds=0.002), *(DecayTrainer(step_seconds=0.002) for _ in range(2))]
-    status = await run_job(tmp_path, trainers, rounds=12, local_steps=20, min_updates=3, **settings)
+    status = await run_job(tmp_path, trainers, rounds=12, local_steps=20, min_updates=3)
     assert [summary.gain.version for summary in status.history if summary.gain] == [1, 5, 10]
     gain = status.quality.gain
     assert gain.value > gain.error and gain.value == pytest.approx(np.ptp(losses[-2:]), abs=1e-3)
     assert f"version 10 gains {gain.format_value()} nats of held-out loss over version 0" in status.reason
 
 
-@scheme_parameter
-async def test_counted_steps_are_those_that_ran_and_the_reason_names_a_missing_check(tmp_path, settings):
+async def test_counted_steps_are_those_that_ran_and_the_reason_names_a_missing_check(tmp_path):
     class ShortTrainer(TinyTrainer):
         def train_step(self):
             return self._step_count < 1 and super().train_step()
@@ -145,9 +138,9 @@ async def test_counted_steps_are_those_that_ran_and_the_reason_names_a_missing_c
         def evaluate_held_out(self):
             return None
 
-    status = await run_job(tmp_path, [ShortTrainer() for _ in range(2)], rounds=4, local_steps=7, **settings)
+    status = await run_job(tmp_path, [ShortTrainer() for _ in range(2)], rounds=4, local_steps=7)
     assert [summary.counted_steps for summary in status.history] == [2] * 4
-    assert status.history[0].scheduled_steps == (2 if settings else 14)
+    assert status.history[0].scheduled_steps == 14
     assert status.reason.endswith("report a held-out loss, so the self-pause cannot detect a rise")
 
 

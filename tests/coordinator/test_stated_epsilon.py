@@ -23,6 +23,7 @@ from tests.coordinator.statement_history import (
 
 TOTAL_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon=8.0)
 OPEN_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf", allow_plain_updates=True)
+"""Of an earlier release."""
 MONTHLY_POLICY = create_monthly_policy(TOTAL_POLICY)
 JANUARY, FEBRUARY = ("2027-01",), ("2027-02",)
 STEP_COUNT = 30
@@ -50,7 +51,7 @@ async def submit_job(history, generator, is_started=True):
         count = generator.choice([1, 1, 2])
         settings["periods"] = tuple(generator.sample([*names[policy.budget_period], "undated"], count))
     if policy == OPEN_POLICY and generator.random() < 0.5:
-        settings["secure_aggregation"] = False
+        settings["is_plain"] = True
     else:
         settings["privacy_epsilon"] = generator.choice([None, None, 1.0, 4.0])
     origin = generator.choice([None, *2 * history.list_jobs(has_ended=True)[-1:]])
@@ -127,7 +128,7 @@ async def test_no_cost_exceeds_a_statement_after_random_restores_and_expiries(
                 copies.append((history.store.state, history.holders.record.copy()))
                 if generator.random() < 0.1:
                     await history.set_policy(OPEN_POLICY)
-                    await history.run_job(secure_aggregation=False)
+                    await history.run_job(is_plain=True)
                     await history.set_policy(MONTHLY_POLICY)
                 else:
                     await submit_job(history, generator, is_started=False)
@@ -152,7 +153,7 @@ async def test_no_cost_exceeds_a_statement_after_random_restores_and_expiries(
 async def test_no_cumulative_bound_follows_a_plain_job_that_a_restore_has_dropped(tmp_path):
     async with run_history(OPEN_POLICY, tmp_path) as history:
         backup = history.store.state
-        await history.run_job(secure_aggregation=False)
+        await history.run_job(is_plain=True)
         history.restore_state(backup)
         await history.set_policy(MONTHLY_POLICY)
         job = await history.run_job(periods=("undated",))
@@ -295,7 +296,7 @@ async def test_job_keeps_the_total_limit_of_its_statement_when_the_policy_raises
 @pytest.mark.parametrize("is_masked", [False, True])
 async def test_no_cumulative_bound_follows_a_job_without_noise(tmp_path, is_masked, is_expired):
     async with run_history(OPEN_POLICY, tmp_path) as history:
-        job = await history.run_job(secure_aggregation=is_masked)
+        job = await history.run_job(is_plain=not is_masked)
         if is_expired:
             history.expire_job(job)
         await history.set_policy(MONTHLY_POLICY)

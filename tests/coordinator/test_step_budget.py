@@ -14,8 +14,8 @@ from tests.coordinator.scheduled_fleet import TRAIN_SECONDS, ScheduledFleet
 
 CLIENT_COUNT = 2000
 FEW_CHATS = np.maximum(np.rint(13 * np.exp(np.random.default_rng(0).standard_normal(CLIENT_COUNT))), 1)
-PLAIN_JOB = create_job(fleet_size=100)[0]
-PRIVATE_JOB = add_masking(PLAIN_JOB, PrivacyPolicy(min_sum_size=2), BLANK_KEY)
+NOISELESS_JOB = create_job(fleet_size=100)[0]
+PRIVATE_JOB = add_masking(NOISELESS_JOB, PrivacyPolicy(min_sum_size=2), BLANK_KEY)
 
 
 def list_budgets(chat_counts_by_round, error, seed=0, job=PRIVATE_JOB, min_budget_share=0.0, max_steps=20):
@@ -57,7 +57,7 @@ def test_noise_alone_does_not_change_the_budget(error):
 @pytest.mark.parametrize(
     "options",
     [
-        {"job": PLAIN_JOB},
+        {"job": NOISELESS_JOB},
         {"job": replace(PRIVATE_JOB, spec=replace(PRIVATE_JOB.spec, round_seconds=60))},
         {"min_budget_share": 1.5},
         {"max_steps": 5},

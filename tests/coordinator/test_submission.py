@@ -145,7 +145,7 @@ async def test_equal_submissions_to_two_histories_get_different_descriptors(tmp_
     digests = set()
     for name in ("first", "second"):
         async with run_servers(tmp_path / name) as operator:
-            await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, secure_aggregation=False))
+            await submit_tiny_job(operator, tmp_path / "model", SPEC)
             digests.add((await operator.get_job("tiny")).descriptor_digest)
     assert len(digests) == 2
 
@@ -181,7 +181,7 @@ async def test_a_model_may_not_take_the_space_of_the_current_jobs_later_patches(
     tmp_path, monkeypatch, free_mebibytes, queued_count, model_mebibytes, is_refused
 ):
     """The job needs about 893 MiB. A disk of 500 MiB is too small anyway, and keeps three quarters."""
-    descriptor, job = create_job(rounds=100)
+    descriptor, job = create_job(rounds=100, upload_bits=16)
     summary = replace(create_summary(1), patch_size_bytes=10 * 2**20)
     job = replace(job, phase="running", history=Log([summary]))
 
@@ -264,13 +264,12 @@ async def test_a_submission_moves_on_from_a_silent_leader(tmp_path):
         assert len(staged_urls) > len(model.block_digests) + 1
 
 
-async def test_a_plain_job_keeps_the_minimum_sum_size(tmp_path):
-    policy = PrivacyPolicy(min_sum_size=8, allow_plain_updates=True, max_epsilon="inf")
-    spec = replace(SPEC, secure_aggregation=False)
+async def test_a_job_keeps_the_minimum_sum_size(tmp_path):
+    policy = PrivacyPolicy(min_sum_size=8, max_epsilon="inf")
     async with run_servers(tmp_path, policy=policy) as operator:
         with pytest.raises(InvalidInputError, match="minimum sum size"):
-            await submit_tiny_job(operator, tmp_path / "model", spec)
-        await submit_tiny_job(operator, tmp_path / "model", replace(spec, clients_per_round=10))
+            await submit_tiny_job(operator, tmp_path / "model", SPEC)
+        await submit_tiny_job(operator, tmp_path / "model", replace(SPEC, clients_per_round=10))
         digest, store = (await operator.get_job("tiny")).descriptor_digest, BlobStore(tmp_path / "model")
         await operator.download_blob(digest, store)
     assert decode_message(store.read_blob(digest), JobDescriptor).min_updates == 8
@@ -279,7 +278,6 @@ async def test_a_plain_job_keeps_the_minimum_sum_size(tmp_path):
 @pytest.mark.parametrize(
     "settings",
     [
-        "secure_aggregation = false",
         "divergence_factor = inf",
         f"privacy_epsilon = 8\nfleet_size = {10**18}",
     ],

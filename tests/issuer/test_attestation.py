@@ -119,9 +119,9 @@ async def test_renewal_brings_the_stricter_terms_of_a_new_policy_and_not_the_wea
 
 @pytest.mark.parametrize(("max_epsilon", "epsilons"), [(None, (8, math.inf)), (2, (2, 2))])
 def test_no_term_is_weaker_than_that_of_the_bootstrap_file(max_epsilon, epsilons):
-    weak = Enrolment(min_sum_size=2, allow_plain_updates=True, max_epsilon="inf")
+    weak = Enrolment(min_sum_size=2, max_epsilon="inf")
     policy = restrict_enrolment(weak, PrivacyPolicy(min_noise=3, max_epsilon=max_epsilon))
-    assert (policy.min_sum_size, policy.min_noise, policy.allow_plain_updates) == (100, 3, False)
+    assert (policy.min_sum_size, policy.min_noise) == (100, 3)
     assert (policy.job_epsilon, policy.total_epsilon) == epsilons
 
 

@@ -169,7 +169,7 @@ def test_init_and_issue_need_no_extra_step(
     assert OPERATOR_KEYS_WARNING in output and ("no noise" in output) == (epsilons[0] == math.inf)
     run_command("token", "issue", "phone", "--cluster", tmp_path, "--output", tmp_path / "phone.toml")
     privacy = load_access_profile(tmp_path / "phone.toml").privacy
-    assert (privacy.min_sum_size, privacy.allow_plain_updates) == (min_sum_size, False)
+    assert privacy.min_sum_size == min_sum_size
     assert (privacy.job_epsilon, privacy.total_epsilon) == epsilons
     assert sent_counts == [1] * (key_holder_count == 3 and min_sum_size == 100)
     assert privacy.credential and privacy.identity_keys

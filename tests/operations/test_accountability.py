@@ -13,6 +13,7 @@ from fedlap.aggregator.server import run_aggregator
 from fedlap.coordinator.server import run_coordinator
 from fedlap.coordinator.state.audit_log import record_changes
 from fedlap.coordinator.state.service_state import ServiceState, control_job
+from fedlap.key_holder.server import run_key_holder
 from fedlap.model.provenance import PROVENANCE_FILE_NAME
 from fedlap.operations.backups.backup import create_backup, restore_backup
 from fedlap.operations.cluster import changes
@@ -32,20 +33,21 @@ from tests.coordinator.jobs import create_job
 from tests.support.cluster import provision_cluster
 from tests.support.trainer import create_tiny_model
 
-SPEC = JobSpec(rounds=4, clients_per_round=3, secure_aggregation=False)
+SPEC = JobSpec(rounds=4, clients_per_round=3)
 ROLES = {"root": "operator", "alice": "submitter", "bob": "submitter", "eve": "viewer"}
 
 
 @pytest.fixture
 def node_directory(tmp_path):
-    provision_cluster(tmp_path, key_holder_count=0)
+    provision_cluster(tmp_path)
     return get_node_directory(tmp_path, "coordinator-1")
 
 
 @contextlib.asynccontextmanager
 async def open_users(node_directory):
-    """Run the coordinator, and yield a client for each subject of ROLES."""
-    async with run_tasks([run_coordinator(node_directory)]), contextlib.AsyncExitStack() as stack:
+    """Run the coordinator and the key holder, and yield a client for each subject of ROLES."""
+    key_holder = run_key_holder(get_node_directory(node_directory.parents[1], "key-holder-1"))
+    async with run_tasks([run_coordinator(node_directory), key_holder]), contextlib.AsyncExitStack() as stack:
         yield [
             await stack.enter_async_context(
                 OperatorClient(create_access_profile(node_directory.parents[1], role, subject), 120)

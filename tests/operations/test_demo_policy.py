@@ -21,9 +21,7 @@ def follow_remedy(run_command, error, directory):
 
 
 @pytest.mark.parametrize("is_old_directory", [False, True])
-@pytest.mark.parametrize(
-    "options", ["", "--allow-plain-updates", "--min-noise 0.01", "--min-sum-size 100", "--max-epsilon 8"]
-)
+@pytest.mark.parametrize("options", ["", "--min-noise 0.01", "--min-sum-size 100", "--max-epsilon 8"])
 def test_unstated_default_keeps_a_cluster_on_loopback(tmp_path, run_command, options, is_old_directory):
     run_command("cluster", "init", "--coordinators", 1, *options.split())
     if is_old_directory:
@@ -61,7 +59,7 @@ def test_stated_weak_term_may_leave_loopback(tmp_path, run_command):
 
 @pytest.mark.parametrize("node_id", ["coordinator-1", "key-holder-1"])
 def test_refused_replacement_keeps_the_address_of_the_node(tmp_path, run_command, node_id):
-    run_command("cluster", "init", "--coordinators", 1, "--allow-plain-updates")
+    run_command("cluster", "init", "--coordinators", 1)
     directory = tmp_path / "key-holders" if node_id == "key-holder-1" else tmp_path
     with pytest.raises(ConflictError, match="loopback only"):
         run_command("cluster", "replace", node_id, "--address", "host.test", "--cluster", directory)

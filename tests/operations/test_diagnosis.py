@@ -17,7 +17,6 @@ from fedlap.protocol.operator_messages import (
     ReplicaStatus,
     Resignation,
 )
-from fedlap.protocol.privacy import PLAIN_PRIVACY
 from fedlap.runtime.config import load_node_config
 from fedlap.security.certificates import create_certificate_authority
 from fedlap.transport.server import serve_https
@@ -260,25 +259,24 @@ def test_a_single_coordinator_is_not_told_to_check_ports():
     assert "the ports" not in format_report(diagnose_statuses(create_status(1, "follower")))
 
 
-@pytest.mark.parametrize(("privacy", "halted_job_ids"), [("", ("job",)), (PLAIN_PRIVACY, ())])
-def test_key_holders_halt_only_a_masked_job(privacy, halted_job_ids):
+def test_unreachable_key_holders_halt_a_job():
     status = replace(
         create_status(1, "leader", [create_health(1)]),
         key_holders=(ReplicaReport("key-holder-1", "", None, "refused"),),
-        jobs=(replace(create_job([6]), privacy=privacy, progress=JobProgress(1, 23)),),
+        jobs=(replace(create_job([6]), progress=JobProgress(1, 23)),),
     )
-    assert diagnose_statuses(status).halted_job_ids == halted_job_ids
+    assert diagnose_statuses(status).halted_job_ids == ("job",)
 
 
 @pytest.mark.parametrize(
-    ("has_aggregator", "privacy", "is_halted"),
-    [(True, "", True), (True, PLAIN_PRIVACY, False), (False, PLAIN_PRIVACY, True)],
+    ("has_aggregator", "has_key_holder_error", "is_halted"),
+    [(True, True, True), (True, False, False), (False, False, True)],
 )
-def test_a_halted_job_has_no_end_time(has_aggregator, privacy, is_halted):
-    job = replace(create_job([6] * 10), privacy=privacy, progress=JobProgress(1, 23))
+def test_a_halted_job_has_no_end_time(has_aggregator, has_key_holder_error, is_halted):
+    job = replace(create_job([6] * 10), progress=JobProgress(1, 23))
     status = replace(
         create_status(1, "leader", [create_health(1, is_live=has_aggregator)]),
-        key_holders=(ReplicaReport("key-holder-1", "", None, "refused"),),
+        key_holders=(ReplicaReport("key-holder-1", "", None, "refused"),) * has_key_holder_error,
         jobs=(job,),
     )
     view = apply_cluster_problems(create_job_view(job, START_UNIX_SECONDS + 60), diagnose_statuses(status))

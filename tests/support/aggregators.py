@@ -249,9 +249,10 @@ class ScriptedLeader:
     async def commit_version(self, seal: Seal, urls: Sequence[str] | None = None) -> None:
         block = self.job.get_block(seal.label.round)
         old_bits = self.blocks[block]
-        self.blocks[block] = round_to_bits(
-            convert_to_float32(old_bits, DTYPE) + self._create_delta(seal.label.round), DTYPE
-        )
+        values, positions = convert_to_float32(old_bits, DTYPE), np.arange(old_bits.size)
+        trained_positions = get_block_values(self.job, block).gather(positions)
+        values[trained_positions] += self._create_delta(seal.label.round)[trained_positions]
+        self.blocks[block] = round_to_bits(values, DTYPE)
         patch = bytes(encode_patch(old_bits, self.blocks[block], DTYPE))
         contributors = ContributorList(
             job_id=self.job.job_id,

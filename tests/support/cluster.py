@@ -29,7 +29,7 @@ ValueT = TypeVar("ValueT")
 # Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 _PORT_RANGE = range(12_000, 32_000)
 _BASE_PORT_RANGE = range(10_000, _PORT_RANGE.start, 50)
-TEST_POLICY = PrivacyPolicy(min_sum_size=2, allow_plain_updates=True, max_epsilon="inf")
+TEST_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf")
 _reservations: list[contextlib.ExitStack] = []
 
 

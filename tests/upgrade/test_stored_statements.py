@@ -25,7 +25,7 @@ from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.privacy import PrivacyPolicy
-from tests.coordinator.jobs import create_job
+from tests.coordinator.jobs import create_unplanned_job
 from tests.replication.test_service import find_leader, run_services
 
 
@@ -36,7 +36,7 @@ from tests.replication.test_service import find_leader, run_services
 async def test_upgrade_keeps_an_epsilon_only_for_a_job_that_had_no_origin(
     tmp_path, format_version, origin, has_epsilon
 ):
-    descriptor, job = create_job(clients_per_round=100)
+    descriptor, job = create_unplanned_job(clients_per_round=100)
     descriptor = add_masking(descriptor, PrivacyPolicy(), BLANK_KEY)
     descriptor = replace(descriptor, format_version=format_version, origin=origin)
     statement, scope = (
@@ -75,7 +75,7 @@ async def test_upgrade_keeps_an_epsilon_only_for_a_job_that_had_no_origin(
 
 @pytest.mark.parametrize("origin", [None, "first@1"])
 def test_export_of_0_5_0_verifies_and_loses_the_bounds_that_nothing_enforced(origin):
-    descriptor, _ = create_job(clients_per_round=100, periods=("2027-01",))
+    descriptor, _ = create_unplanned_job(clients_per_round=100, periods=("2027-01",))
     descriptor = add_masking(descriptor, PrivacyPolicy(budget_period="month"), BLANK_KEY)
     guarantee = replace(descriptor.guarantee, cumulative_epsilon=12.2, total_epsilon=msgspec.UNSET)
     descriptor = replace(descriptor, origin=origin, masking=replace(descriptor.masking, guarantee=guarantee))
@@ -98,7 +98,7 @@ def test_export_of_0_5_0_verifies_and_loses_the_bounds_that_nothing_enforced(ori
 
 
 async def test_leader_corrects_the_statement_of_a_job_of_0_5_0():
-    descriptor, job = create_job(clients_per_round=100, periods=("2027-01",))
+    descriptor, job = create_unplanned_job(clients_per_round=100, periods=("2027-01",))
     descriptor = add_masking(descriptor, PrivacyPolicy(budget_period="month"), BLANK_KEY)
     guarantee = replace(descriptor.guarantee, cumulative_epsilon=12.2, total_epsilon=msgspec.UNSET)
     descriptor = replace(descriptor, masking=replace(descriptor.masking, guarantee=guarantee))

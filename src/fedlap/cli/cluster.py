@@ -9,7 +9,6 @@ from fedlap.cli.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     DEFAULT_PROFILE_PATH,
     REDEPLOY_INSTRUCTION,
-    AllowPlainOption,
     BudgetPeriodOption,
     ClusterOption,
     JsonOption,
@@ -97,7 +96,6 @@ def initialise_cluster(
     operator_holds_keys: OperatorHoldsKeysOption = False,
     min_sum_size: MinSumSizeOption = None,
     min_noise: MinNoiseOption = None,
-    allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
     budget_period: BudgetPeriodOption = None,
@@ -110,9 +108,7 @@ def initialise_cluster(
     from fedlap.operations.cluster.provisioning import OPERATOR_PROFILE_NAME, list_topologies
     from fedlap.operations.custody.key_holders import PolicyOptions
 
-    options = PolicyOptions(
-        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
-    )
+    options = PolicyOptions(min_sum_size, min_noise, max_epsilon, max_total_epsilon, budget_period)
     changes.create_cluster(
         cluster,
         coordinators,
@@ -236,7 +232,6 @@ def add_key_holders(
     operator_holds_keys: OperatorHoldsKeysOption = False,
     min_sum_size: MinSumSizeOption = None,
     min_noise: MinNoiseOption = None,
-    allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
     budget_period: BudgetPeriodOption = None,
@@ -249,9 +244,7 @@ def add_key_holders(
     from fedlap.operations.cluster import changes, provisioning
     from fedlap.operations.custody import key_holders as setup
 
-    options = setup.PolicyOptions(
-        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
-    )
+    options = setup.PolicyOptions(min_sum_size, min_noise, max_epsilon, max_total_epsilon, budget_period)
     if grant is None:
         topology = provisioning.load_topology(cluster)
         planned = setup.plan_key_holders(key_holders, options, topology, None, operator_holds_keys)

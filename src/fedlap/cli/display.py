@@ -30,13 +30,11 @@ def format_table(rows: Sequence[Sequence[str]]) -> str:
 def _describe_masking(job: JobDescriptor) -> list[tuple[str, str]]:
     from fedlap.aggregation.sizing.planning import describe_privacy
 
-    rows = [("privacy", describe_privacy(job))]
-    if (masking := job.masking) is None:
-        return [("max_update_rms", f"{job.max_update_rms:.3g}"), *rows]
+    masking = job.get_masking()
     return [
         ("upload", f"up to {masking.ring_bits * masking.max_stripes / STRIPE_COUNT:g} bits per parameter"),
         ("clipping", f"at an RMS of {masking.clip_level * masking.scale:.3g}"),
-        *rows,
+        ("privacy", describe_privacy(job)),
     ]
 
 

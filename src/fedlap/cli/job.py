@@ -88,11 +88,11 @@ def validate_job(
         return _print_descriptor(job, as_json)
     reply = found[0] if found else choose_default_policy(spec)
     source = f"Read from {found[1]}" if found else "Assumed, because no key holders answered"
-    text = f"{describe_policy(reply.policy)} {source}." if reply else "The cluster has no key holders."
+    text = f"{describe_policy(reply.policy)} {source}."
     if found is None or found[1] != CLUSTER_POLICY_SOURCE:
         text += " The clients' spent and reserved budgets are not checked: that needs a running cluster."
     typer.echo(text, err=as_json)
-    job = validate_job_file(job_file, inspect_model, reply, has_key_holders=reply is not None)
+    job = validate_job_file(job_file, inspect_model, reply)
     _print_descriptor(job, as_json)
 
 

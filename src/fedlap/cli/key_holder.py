@@ -8,7 +8,6 @@ import typer
 from fedlap.cli import cluster
 from fedlap.cli.options import (
     DEFAULT_CLUSTER_DIRECTORY,
-    AllowPlainOption,
     BudgetPeriodOption,
     JsonOption,
     MaxEpsilonOption,
@@ -67,7 +66,6 @@ def initialise_key_holders(
     ],
     min_sum_size: MinSumSizeOption = None,
     min_noise: MinNoiseOption = None,
-    allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
     budget_period: BudgetPeriodOption = None,
@@ -76,9 +74,7 @@ def initialise_key_holders(
     """Create key holders apart from any cluster, as another team or organisation does."""
     from fedlap.operations.custody.key_holders import PolicyOptions, create_separate_key_holders
 
-    options = PolicyOptions(
-        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
-    )
+    options = PolicyOptions(min_sum_size, min_noise, max_epsilon, max_total_epsilon, budget_period)
     create_separate_key_holders(directory, key_holders, options)
     cluster.print_nodes(directory)
     typer.echo("Start each with `fedlap node DIRECTORY`, and write a grant with `fedlap key-holder grant`.")
@@ -144,7 +140,6 @@ def enrol_devices(
 def set_policy(
     min_sum_size: MinSumSizeOption = None,
     min_noise: MinNoiseOption = None,
-    allow_plain_updates: AllowPlainOption = None,
     max_epsilon: MaxEpsilonOption = None,
     max_total_epsilon: MaxTotalEpsilonOption = None,
     budget_period: BudgetPeriodOption = None,
@@ -154,9 +149,7 @@ def set_policy(
     from fedlap.operations.cluster.changes import list_issuer_steps
     from fedlap.operations.custody.key_holders import PolicyOptions, change_policy, describe_policy
 
-    options = PolicyOptions(
-        min_sum_size, min_noise, allow_plain_updates, max_epsilon, max_total_epsilon, budget_period
-    )
+    options = PolicyOptions(min_sum_size, min_noise, max_epsilon, max_total_epsilon, budget_period)
     typer.echo(describe_policy(change_policy(directory, options)))
     typer.echo(" ".join([_REDEPLOY_INSTRUCTION, *list_issuer_steps(directory)]))
     typer.echo("Every job that it forbids is then refused, or paused if it runs.")

@@ -36,13 +36,6 @@ MinSumSizeOption = Annotated[
     typer.Option(help="Fewest clients in any sum that is unmasked. Default: 100, and 2 on loopback."),
 ]
 MinNoiseOption = Annotated[float | None, typer.Option(help="Lowest noise multiplier of a job. Default: 0.")]
-AllowPlainOption = Annotated[
-    bool | None,
-    typer.Option(
-        "--allow-plain-updates/--no-plain-updates",
-        help="Let clients take part in jobs with secure_aggregation = false. Default: no.",
-    ),
-]
 MaxEpsilonOption = Annotated[
     float | None,
     typer.Option(help="Largest epsilon of a job; inf permits no noise. Default: 8, and inf on loopback."),

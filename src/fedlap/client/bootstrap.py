@@ -76,7 +76,6 @@ def restrict_enrolment(enrolment: Enrolment, limit: PrivacyPolicy) -> Enrolment:
     policy = PrivacyPolicy(
         min_sum_size=max(enrolment.min_sum_size, limit.min_sum_size),
         min_noise=max(enrolment.min_noise, limit.min_noise),
-        allow_plain_updates=enrolment.allow_plain_updates and limit.allow_plain_updates,
         max_epsilon=min(enrolment.job_epsilon, limit.job_epsilon),
         max_total_epsilon=min(enrolment.total_epsilon, limit.total_epsilon),
         budget_period=enrolment.budget_period if is_period_stricter else limit.budget_period,

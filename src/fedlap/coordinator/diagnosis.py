@@ -19,7 +19,6 @@ from fedlap.coordinator.problems.sites import find_site_notices
 from fedlap.coordinator.problems.wording import WORDINGS
 from fedlap.protocol.errors import TokenRefusedError, UnavailableError
 from fedlap.protocol.operator_messages import AggregatorHealth, CoordinatorStatus, ReplicaReport
-from fedlap.protocol.privacy import PLAIN_PRIVACY
 from fedlap.protocol.wording import format_count
 
 __all__ = ["ClusterReport", "NodeRow", "Problem", "diagnose_cluster", "list_node_rows"]
@@ -105,10 +104,7 @@ def diagnose_cluster(
             notices.append(notice)
         if notice := find_quality_problem(job):
             notices.append(notice)
-        is_masked = job.privacy != PLAIN_PRIVACY
-        if job.phase == "running" and any(
-            halts_job(item, job.job_id, is_masked=is_masked) for item in problems
-        ):
+        if job.phase == "running" and any(halts_job(item, job.job_id) for item in problems):
             halted_job_ids.append(job.job_id)
     return ClusterReport(
         leader.replica.node_id if leader else None,

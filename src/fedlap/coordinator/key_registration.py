@@ -1,14 +1,12 @@
 """A job's registration with the key holders, from its submission to its end."""
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, pause_for_lost_key
@@ -37,7 +35,7 @@ async def register_job(
     lineage_id: str = "",
     origin_entry_digests: tuple[str, ...] = (),
 ) -> JobDescriptor:
-    """Return the masked `job` with a registered key. That of a failed attempt is deleted at the job's end."""
+    """Return `job` with a registered key. That of a failed attempt is deleted at the job's end."""
     key = await key_holders.create_key(job.job_id, lineage_id)
     job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
     try:
@@ -58,10 +56,10 @@ class RegistrationKeeper:
         blobs: LocalBlobs,
         pool: AggregatorPool,
         key_holders: KeyHolderClient,
-        is_masked: Callable[[str], bool],
+        is_loaded: Callable[[str], bool],
     ) -> None:
-        """`is_masked` is false for a job that is not loaded, whose error JobSupervisor reports."""
-        self._is_masked = is_masked
+        """JobSupervisor reports the error of a job for which `is_loaded` is false."""
+        self._is_loaded = is_loaded
         self.errors: dict[str, str] = {}
         """By running job, why the key holders do not answer for it."""
         self.lock = asyncio.Lock()
@@ -115,28 +113,11 @@ class RegistrationKeeper:
         """Without key holders no update is accepted, so no seal would ever report them."""
         try:
             while True:
-                await self._check_plain_job(job_id)
                 await asyncio.sleep(self._pool.request_timeout_seconds)
-                if self._is_masked(job_id) and (job := self._store.state.find_job(job_id)):
+                if self._is_loaded(job_id) and (job := self._store.state.find_job(job_id)):
                     await self._check_key(job)
         finally:
             self.errors.pop(job_id, None)
-
-    async def _check_plain_job(self, job_id: str) -> None:
-        """Pause a plain job that the policy forbids. It does not depend on the key holders' availability."""
-        job = self._store.state.find_job(job_id)
-        if job is None or self._is_masked(job_id) or not self._key_holders.is_configured:
-            return
-        with contextlib.suppress(FedlapError, OSError):
-            if (descriptor := await self._blobs.load_descriptor(job)).masking is not None:
-                return
-            policy = (await self._key_holders.get_policy(self._pool.request_timeout_seconds)).policy
-            violation = find_policy_violation(descriptor, policy, ())
-            if violation is None and descriptor.min_updates < policy.min_sum_size:
-                violation = f"the job's min_updates is below the minimum sum size {policy.min_sum_size}"
-            if violation:
-                failure = f"the key holders' new policy forbids it: {violation}"
-                await self._store.update_running_job(job_id, partial(pause_for_failure, failure=failure))
 
     async def _check_key(self, job: JobRecord) -> None:
         timeout_seconds = self._pool.request_timeout_seconds / 4

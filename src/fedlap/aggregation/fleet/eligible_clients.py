@@ -40,14 +40,10 @@ def count_eligible_clients(
     eligibility: Mapping[str, Condition],
     enrolled_count: int = 0,
     by: str | None = None,
-    job_format: int = 0,
 ) -> EligibleClients:
     """The enrolled clients that have not checked in are assumed to be like the others."""
     attributes = [client.attributes for client in sample.present.values.values()]
-    matches = [
-        sample.present.values[key].attributes
-        for key in sorted(sample.list_eligible_ids(eligibility, job_format))
-    ]
+    matches = [sample.present.values[key].attributes for key in sorted(sample.list_eligible_ids(eligibility))]
     match_count, group_counts = len(matches), Counter(item[by] for item in matches if by in item)
     fleet_size = max(sample.present.estimate_count(), enrolled_count)
     unmet_conditions = []

@@ -78,13 +78,7 @@ class CostForecast:
 
     async def predict_for_job(self, job: JobDescriptor, usages: Sequence[JobUsage]) -> PolicyReply:
         account = job.get_guarantee().account
-        return await self.predict_costs(
-            account,
-            job.spec.eligibility,
-            job.spec.periods,
-            usages,
-            0 if job.spec.fleet_size else job.format_version,
-        )
+        return await self.predict_costs(account, job.spec.eligibility, job.spec.periods, usages)
 
     async def list_starved_ids(
         self, usage: JobUsage, excluded_ids: Set[str], planned_ids: Set[str] = frozenset()
@@ -133,18 +127,15 @@ class CostForecast:
         eligibility: Mapping[str, Condition] | None,
         periods: Periods,
         usages: Sequence[JobUsage],
-        job_format: int = 0,
     ) -> PolicyReply:
         """Return the reply with the costs in `account` and in total, once the jobs of `usages` have ended.
 
-        It describes the clients that meet `eligibility` and `job_format`, at the lower end of their count.
+        It describes the clients that meet `eligibility`, at the lower end of their count.
         """
         reply, sample, client_ids, scale = self.reply, self._sample, None, 1.0
-        if (eligibility or sample.has_outdated_client(job_format)) and sample.present.values:
-            client_ids = frozenset(sample.list_eligible_ids(eligibility or {}, job_format))
-            clients = count_eligible_clients(
-                sample, eligibility or {}, reply.enrolled_count, job_format=job_format
-            )
+        if eligibility and sample.present.values:
+            client_ids = frozenset(sample.list_eligible_ids(eligibility))
+            clients = count_eligible_clients(sample, eligibility, reply.enrolled_count)
             reply = replace(reply, enrolled_count=clients.min_count)
             scale = clients.min_count / max(clients.count, 1)
         usages = [item for item in usages if self.has_common_chats(periods, item.job.spec.periods)]
@@ -160,7 +151,7 @@ class CostForecast:
                 )
             else:
                 costs = replace(costs, account_costs=replace(recorded, quantiles=quantiles))
-        present_count = sample.count_able_clients(eligibility, job_format)
+        present_count = sample.count_able_clients(eligibility)
         absent_count = count_absent_clients(recorded, reply.enrolled_count, present_count)
         return replace(reply, costs=replace(costs, absent_count=absent_count, present_count=present_count))
 

@@ -23,7 +23,7 @@ from fedlap.coordinator.state.admission import (
 from fedlap.protocol.eligibility import Condition
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.fleet_messages import EligibleClients
-from fedlap.protocol.job import FORMAT_VERSION, FULL_CHECK_FORMAT_VERSION, JobDescriptor
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.periods import Periods
 
@@ -79,16 +79,9 @@ async def _predict_policy(
     usages, digests = forecast.list_usages(awaited_ids), None
     if origin_id is not None:
         digests = await find_ledger_entries(origin_id, forecast.state, leader.blobs, leader.key_holders)
-
-    async def predict_reply(job_format: int) -> PolicyReply:
-        reply = await forecast.predict_costs(account, eligibility, periods, usages, job_format)
-        costs = await add_statement_evidence(leader, reply.policy, reply.costs, account, periods)
-        return replace(reply, costs=replace(costs, origin_entry_digests=digests))
-
-    reply = await predict_reply(FORMAT_VERSION)
-    if leader.pool.get_fleet_sample().has_outdated_client(FULL_CHECK_FORMAT_VERSION):
-        reply = replace(reply, full_check=await predict_reply(FULL_CHECK_FORMAT_VERSION))
-    return reply
+    reply = await forecast.predict_costs(account, eligibility, periods, usages)
+    costs = await add_statement_evidence(leader, reply.policy, reply.costs, account, periods)
+    return replace(reply, costs=replace(costs, origin_entry_digests=digests))
 
 
 async def plan_admission(
@@ -104,8 +97,6 @@ async def plan_admission(
         state.get_job(after_job_id)
     named_jobs = state.list_unended_jobs(dict.fromkeys(filter(None, (origin_id, after_job_id))))
     awaited_ids = [item.job_id for item in named_jobs]
-    if not leader.key_holders.is_configured:
-        return Admission(await asyncio.to_thread(plan_job, job, None, origin), (), tuple(awaited_ids))
     forecast = await CostForecast.fetch_snapshot(leader)
     while True:
         usages = forecast.list_usages(awaited_ids)

@@ -275,9 +275,9 @@ class Submission:
                 return
             descriptor = replace(descriptor, nonce=secrets.token_hex(8))
             descriptor, entry_digests, awaited_ids = await self._plan_job(descriptor)
-            if descriptor.masking is not None:
-                key_holders = self._leader.key_holders
-                descriptor = await register_job(descriptor, key_holders, store.lineage_id, entry_digests)
+            descriptor = await register_job(
+                descriptor, self._leader.key_holders, store.lineage_id, entry_digests
+            )
             descriptor_digest = await blobs.write_blob(encode_message(descriptor))
             manifest = Manifest(
                 job_id=descriptor.job_id, version=0, parent=descriptor_digest, blocks=model.block_digests

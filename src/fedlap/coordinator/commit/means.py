@@ -1,25 +1,20 @@
 """The collected sum of a sealed round: its mean update by range, and its statistics. It needs no version."""
 
 import asyncio
-from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 
-from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT, decode_statistics
 from fedlap.aggregation.masking.masked import MaskedScheme, UnmaskedRound
-from fedlap.aggregation.schemes.plain import PlainScheme
 from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.codec.kernels import Floats
 from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.failpoints import reach_step
 from fedlap.protocol.errors import IntegrityError
-from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.privacy import STRIPE_COUNT
 from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
-from fedlap.protocol.statistics import RoundStatistics
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_all
@@ -28,47 +23,6 @@ from fedlap.runtime.tasks import run_all
 _RANGES_IN_FLIGHT_PER_AGGREGATOR = 2
 _LOCAL_RANGES_IN_FLIGHT = 6
 _MAX_RANGE_FACTOR = 4
-
-
-class RoundMean(ABC):
-    contributions: tuple[Contribution, ...] = ()
-    window_size = _LOCAL_RANGES_IN_FLIGHT
-    """The number of ranges that are worth computing at once."""
-    range_size = MAX_RANGE_SUM_COUNT
-    """In parameters of the block."""
-
-    @abstractmethod
-    async def compute_range(self, start: int, stop: int) -> Floats:
-        """Return the trained values of one range of `range_size` parameters, by their positions."""
-
-    @abstractmethod
-    async def collect_statistics(self) -> RoundStatistics: ...
-
-
-class PlainMean(RoundMean):
-    """Reduces each range when it is needed."""
-
-    def __init__(
-        self, job: JobDescriptor, round_number: int, attempt: SealAttempt, selection: Sequence[Contribution]
-    ) -> None:
-        self.contributions = tuple(selection)
-        self.window_size = _RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count
-        self._job = job
-        self._round_number = round_number
-        self._scheme = PlainScheme(job)
-        self._attempt = attempt
-        self._total_weight = sum(contribution.weight for contribution in selection)
-
-    async def compute_range(self, start: int, stop: int) -> Floats:
-        sums = np.empty(stop - start, self._scheme.sum_dtype)
-        await self._attempt.reduce_range(start, sums)
-        await reach_step("seal.range_reduced")
-        return await asyncio.to_thread(self._scheme.finalise_mean, sums, self._total_weight)
-
-    async def collect_statistics(self) -> RoundStatistics:
-        sums = np.empty(SET_WORD_COUNT, self._scheme.sum_dtype)
-        await self._attempt.reduce_range(self._job.count_parameters(self._round_number), sums)
-        return decode_statistics(self._job, self._round_number, sums, len(self.contributions))
 
 
 async def collect_masked_sums(attempt: SealAttempt, sums: Sums, blobs: ReplicaBlobs) -> str:
@@ -99,20 +53,22 @@ async def collect_masked_sums(attempt: SealAttempt, sums: Sums, blobs: ReplicaBl
     return digest
 
 
-class MaskedMean(RoundMean):
+class RoundMean:
+    window_size = _LOCAL_RANGES_IN_FLIGHT
+    """The number of ranges that are worth computing at once."""
+
     def __init__(
         self, contributions: Sequence[Contribution], unmasked: UnmaskedRound, stripe_count: int
     ) -> None:
-        self.contributions = tuple(contributions)
+        self.contributions, self.statistics = tuple(contributions), unmasked.statistics
         # Every step of a range waits for the event loop and the interpreter lock, so ranges are large.
-        self.range_size *= min(STRIPE_COUNT // stripe_count, _MAX_RANGE_FACTOR)
+        self.range_size = MAX_RANGE_SUM_COUNT * min(STRIPE_COUNT // stripe_count, _MAX_RANGE_FACTOR)
+        """In parameters of the block."""
         self._unmasked = unmasked
 
     async def compute_range(self, start: int, stop: int) -> Floats:
+        """Return the trained values of one range of `range_size` parameters, by their positions."""
         return await asyncio.to_thread(self._unmasked.compute_mean, start, stop)
-
-    async def collect_statistics(self) -> RoundStatistics:
-        return self._unmasked.statistics
 
 
 async def unmask_sums(
@@ -122,7 +78,7 @@ async def unmask_sums(
     key_holders: KeyHolderClient,
     reference: RoundReference,
     timeout_seconds: float,
-) -> MaskedMean:
+) -> RoundMean:
     """Subtract the key holders' sum of masks from the collected `sums` of the released `contributions`."""
     mask_sums, starts = np.empty_like(sums), iter(range(0, sums.size, MAX_RANGE_SUM_COUNT))
 
@@ -138,4 +94,4 @@ async def unmask_sums(
 
     await run_all(*(fetch_ranges() for _ in range(_LOCAL_RANGES_IN_FLIGHT)))
     unmasked = await asyncio.to_thread(scheme.unmask_round, reference.round, contributions, sums, mask_sums)
-    return MaskedMean(contributions, unmasked, scheme.widths[0])
+    return RoundMean(contributions, unmasked, scheme.widths[0])

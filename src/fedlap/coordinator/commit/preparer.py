@@ -51,9 +51,7 @@ async def prepare_evaluation(blobs: LocalBlobs, chain: ManifestChain, mean: Roun
         contributors=await blobs.write_blob(compress_contributors(chain, mean.contributions)),
     )
     digest = await blobs.write_blob(manifest_bytes := encode_message(manifest))
-    return PreparedVersion(
-        manifest_bytes, digest, manifest, mean.contributions, await mean.collect_statistics()
-    )
+    return PreparedVersion(manifest_bytes, digest, manifest, mean.contributions, mean.statistics)
 
 
 def compress_contributors(chain: ManifestChain, contributions: Iterable[Contribution]) -> bytes:
@@ -86,7 +84,6 @@ class VersionPreparer:
                 asyncio.to_thread(compress_contributors, self._chain, mean.contributions),
                 self._write_ranges(source, mean, writer),
             )
-            statistics = await mean.collect_statistics()
             change = Change(
                 block=self._block,
                 patch=writer.patch.digest,
@@ -102,7 +99,7 @@ class VersionPreparer:
                 *map(self._blobs.finish_blob, filter(None, (writer.master, writer.patch, writer.snapshot))),
             )
         await reach_step("commit.blobs_written")
-        return PreparedVersion(manifest_bytes, manifest_digest, manifest, mean.contributions, statistics)
+        return PreparedVersion(manifest_bytes, manifest_digest, manifest, mean.contributions, mean.statistics)
 
     def _create_manifest(self, change: Change, block_digest: str) -> Manifest:
         block_digests = list(self._chain.manifests[-1].blocks)

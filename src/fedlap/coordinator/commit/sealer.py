@@ -1,7 +1,6 @@
 """The order of the steps from a round's deadline to the blobs of its version.
 
-    plain:   freeze -> select -> per range: reduce, finalise
-    masked:  freeze -> select -> reduce everything -> store the sums -> release -> unmask -> finalise
+    freeze -> select -> reduce everything -> store the sums -> release -> unmask -> finalise
 
 The key holders release one selection per round. The selection and its masked sums are durable before that
 request, so every later attempt of any leader finishes the round from them, without the aggregators.
@@ -19,7 +18,7 @@ from fedlap.aggregation.masking.masked_format import compute_check_digest
 from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import SLOW_REQUEST_TIMEOUTS, AggregatorError, SealAttempt
-from fedlap.coordinator.commit.means import PlainMean, RoundMean, collect_masked_sums, unmask_sums
+from fedlap.coordinator.commit.means import RoundMean, collect_masked_sums, unmask_sums
 from fedlap.coordinator.commit.preparer import (
     PreparedVersion,
     VersionPreparer,
@@ -110,13 +109,6 @@ class Sealer:
 
     async def collect_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
         """Select the round's updates and obtain their sum, without applying it."""
-        if chain.descriptor.masking is not None:
-            return await self._seal_masked_round(chain, attempt)
-        selection, _ = await self._select_updates(chain, attempt)
-        await attempt.send_selection()
-        return PlainMean(chain.descriptor, chain.latest_version + 1, attempt, selection)
-
-    async def _seal_masked_round(self, chain: ManifestChain, attempt: SealAttempt) -> RoundMean:
         scheme = MaskedScheme(chain.descriptor, chain.descriptor_digest)
         reference = RoundReference(chain.descriptor_digest, chain.latest_version + 1)
         if (sealed := self._get_job(chain).sealed_round) is None:

@@ -38,10 +38,9 @@ def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -
         lambda item: item.client_id,
         ages,
     )
-    if job.masking is not None:
-        tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
-        selection = _keep_best(selection, lambda contribution: tags[contribution.digest], {})
-        selection = sorted(selection, key=_rank_contribution)[-job.masking.max_stripe_updates :]
+    tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
+    selection = _keep_best(selection, lambda contribution: tags[contribution.digest], {})
+    selection = sorted(selection, key=_rank_contribution)[-job.get_masking().max_stripe_updates :]
     uncounted_ids = {item.client_id for item in offered} - {item.client_id for item in selection}
     if len(selection) < job.min_updates:
         raise SelectionError(

@@ -53,7 +53,6 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     settings: str
     """The eligibility and the priority, unless they have their defaults."""
     needs_attention: bool
-    is_masked: bool
     is_halted: bool = False
     """The job's phase is running, but a problem of the cluster prevents commits."""
     latest_version: int
@@ -86,7 +85,6 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         needs_attention=end.level == "warning"
         or job.reason_code in DIVERGENCE_CODES
         or bool(job.quality.warning),
-        is_masked=job.privacy != PLAIN_PRIVACY,
         latest_version=job.latest_version,
         round_count=job.spec.rounds,
         answers={
@@ -108,7 +106,7 @@ def apply_cluster_problems(view: JobView, report: ClusterReport) -> JobView:
     """Return `view`, marked as halted if a problem of the whole cluster stops its job."""
     if view.phase != "running" or view.job_id not in report.halted_job_ids:
         return view
-    cause = next(item for item in report.problems if halts_job(item, view.job_id, is_masked=view.is_masked))
+    cause = next(item for item in report.problems if halts_job(item, view.job_id))
     end = Answer("Unknown", cause.message, "warning")
     return replace(view, is_halted=True, needs_attention=True, answers=view.answers | {"end": end})
 

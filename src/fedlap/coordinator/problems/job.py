@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.operator_messages import JobStatus
-from fedlap.protocol.privacy import PLAIN_PRIVACY
 
 _OUTAGE_CODES = ("no_aggregator", "no_key_holder", "aggregators_full")
 _DELIVERY_CODES = ("below_min_updates", "training", "small_cohort", "uploading")
@@ -31,10 +30,7 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
         resumption = f" or{condition} `fedlap job resume {job.job_id}`"
         fix = f"See `fedlap job status {job.job_id}`. Run `fedlap job cancel {job.job_id}`{resumption}."
         return Problem("job_paused", None, f"{name} is paused{cause}{queue}.", fix, job.job_id)
-    is_masked = job.privacy != PLAIN_PRIVACY
-    if job.progress is None or any(
-        halts_job(item, job.job_id, is_masked=is_masked) for item in node_problems
-    ):
+    if job.progress is None or any(halts_job(item, job.job_id) for item in node_problems):
         return None
     if not job.progress.is_overdue and job.reason_code not in _OUTAGE_CODES:
         return None

@@ -12,12 +12,6 @@ class Problem(msgspec.Struct, frozen=True):
     job_id: str | None = None
 
 
-def halts_job(problem: Problem, job_id: str, *, is_masked: bool) -> bool:
+def halts_job(problem: Problem, job_id: str) -> bool:
     """Return whether `problem` rules out any commit. An overdue job may still commit by itself."""
-    is_relevant = is_masked or not problem.code.startswith("key_holder")
-    return (
-        problem.node_id is None
-        and problem.job_id in (None, job_id)
-        and problem.code != "job_overdue"
-        and is_relevant
-    )
+    return problem.node_id is None and problem.job_id in (None, job_id) and problem.code != "job_overdue"

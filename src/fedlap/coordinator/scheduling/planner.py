@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.sizing.upload_margin import LARGER_WIDTH_FACTOR
 from fedlap.protocol.device_messages import LinkRates
 from fedlap.protocol.job import MAX_SELECTION_FACTOR, JobDescriptor
@@ -205,9 +205,8 @@ def count_storable_stripes(
     job: JobDescriptor, round_number: int, member_count: int, spool_limits: Sequence[int]
 ) -> int | None:
     """Return the most stripes at which the spools hold one update per member, or None if that is all."""
-    if (masking := job.masking) is None:
-        return None
-    scheme, parameter_count = create_scheme(job, "0" * 64), job.count_parameters(round_number)
+    masking = job.get_masking()
+    scheme, parameter_count = MaskedScheme(job, "0" * 64), job.count_parameters(round_number)
 
     def exceeds_spools(stripe_count: int) -> bool:
         size_bytes = scheme.compute_update_size(parameter_count, stripe_count)
@@ -222,8 +221,9 @@ def _count_releasable_stripes(
     job: JobDescriptor, fleet: FleetEstimate, period_seconds: float, cohort_size: int
 ) -> int | None:
     """Return the most stripes that min_sum_size members can send in a period, or None if that is all."""
-    if (masking := job.masking) is None or fleet.rates is None:
+    if fleet.rates is None:
         return None
+    masking = job.get_masking()
     seconds = np.quantile(fleet.preferred_upload_seconds, min(masking.min_sum_size / cohort_size, 1))
     share = LARGER_WIDTH_FACTOR * period_seconds / float(seconds)
     return math.ceil(share * masking.max_stripes) if share < 1 else None

@@ -29,7 +29,6 @@ from fedlap.operations.cluster.provisioning import (
 from fedlap.operations.cluster.topology import Topology
 from fedlap.operations.custody.key_holder_access import Enroller, KeyHolderGrant
 from fedlap.operations.enrolment.enrolment_registry import count_enrolments, list_revocations
-from fedlap.operations.job_control.jobs import get_cluster_policy
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import ConflictError, InvalidInputError, UnavailableError
@@ -54,7 +53,6 @@ class PolicyOptions:
 
     min_sum_size: int | None = None
     min_noise: float | None = None
-    allow_plain_updates: bool | None = None
     max_epsilon: float | None = None
     max_total_epsilon: float | None = None
     budget_period: PeriodLength | Literal["none"] | None = None
@@ -219,8 +217,8 @@ CLUSTER_POLICY_SOURCE = "the cluster's key holders"
 
 async def find_policy(
     profile_path: Path, eligibility: Eligibility | None = None, periods: Periods = ()
-) -> tuple[PolicyReply | None, str] | None:
-    """Return the policy of the cluster of `profile_path` (None without key holders), and its source."""
+) -> tuple[PolicyReply, str] | None:
+    """Return the policy of the cluster of `profile_path`, and its source."""
     if not profile_path.exists():
         return None
     profile = load_access_profile(profile_path)
@@ -229,7 +227,7 @@ async def find_policy(
             # A stopped cluster needs no retries. A running one may be slow, or elect a leader.
             statuses = await client.get_node_statuses()
             if not all(isinstance(status, UnavailableError) for status in statuses.values()):
-                reply = await get_cluster_policy(client, None, None, eligibility, periods)
+                reply = await client.get_policy(None, None, eligibility, periods)
                 return reply, CLUSTER_POLICY_SOURCE
     if not has_topology(directory := profile_path.parent / KEY_HOLDER_DIRECTORY_NAME):
         return None
@@ -248,8 +246,6 @@ def describe_policy(policy: PrivacyPolicy) -> str:
     terms += [f"earlier jobs count against the chats before {policy.budget_start}"] * bool(
         policy.budget_start
     )
-    allows_plain = policy.allow_plain_updates and policy.total_epsilon == math.inf
-    terms += ["plain updates allowed" if allows_plain else "no plain updates"]
     warning = " Sums this small protect no one: use it for demos." * (
         policy.min_sum_size == DEMO_MIN_SUM_SIZE
     )

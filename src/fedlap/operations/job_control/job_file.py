@@ -76,7 +76,6 @@ def import_job_model(path: Path, write_blob: WriteBlob, inspect_model: InspectMo
 def choose_default_policy(spec: JobSpec) -> PolicyReply:
     """Return the policy that a job is assumed to meet: the default, or for a small cohort the demo's."""
     policy = PrivacyPolicy() if spec.clients_per_round >= DEFAULT_MIN_SUM_SIZE else DEMO_POLICY
-    policy = replace(policy, allow_plain_updates=not spec.secure_aggregation)
     if not spec.periods:
         return PolicyReply(policy, ())
     length = next(filter(None, (parse_period(name).length for name in spec.periods)), "month")
@@ -88,11 +87,7 @@ def choose_default_policy(spec: JobSpec) -> PolicyReply:
 
 
 def validate_job_file(
-    path: Path,
-    inspect_model: InspectModel | None = None,
-    policy: PolicyReply | None = None,
-    *,
-    has_key_holders: bool = True,
+    path: Path, inspect_model: InspectModel | None = None, policy: PolicyReply | None = None
 ) -> JobDescriptor:
     """Check the file and read its whole model. Return the job as it would run under `policy`."""
     spec, _ = load_job_file(path)
@@ -102,11 +97,11 @@ def validate_job_file(
         )
     imported_model = import_job_model(path, compute_chunks_digest, inspect_model)
     job = create_descriptor(UNSUBMITTED_JOB_ID, spec, imported_model.layout)
-    return plan_job(job, (policy or choose_default_policy(spec)) if has_key_holders else None)
+    return plan_job(job, policy or choose_default_policy(spec))
 
 
 def parse_version_reference(reference: str) -> tuple[str, int | None]:
-    """Split JOB@VERSION. The version of a plain JOB is None, which means the latest."""
+    """Split JOB@VERSION. The version is None, which means the latest, if `reference` has none."""
     job_id, separator, version = reference.partition("@")
     if not job_id or (separator and not version.isdecimal()):
         raise InvalidInputError(f"expected JOB or JOB@VERSION with a version number, got {reference!r}")

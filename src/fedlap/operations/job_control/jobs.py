@@ -30,7 +30,6 @@ from fedlap.operations.job_control.job_file import (
 from fedlap.operations.job_control.origin_model import require_origin_model
 from fedlap.operations.job_control.origin_template import CompileTemplate, compile_missing_template
 from fedlap.operations.operator_client import OperatorClient
-from fedlap.protocol.eligibility import Eligibility
 from fedlap.protocol.errors import FedlapError, InvalidInputError, NotFoundError
 from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.key_holder_messages import PolicyReply
@@ -41,7 +40,6 @@ from fedlap.protocol.operator_messages import (
     VersionReference,
     validate_idempotency_key,
 )
-from fedlap.protocol.periods import Periods
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.scratch import open_scratch_directory
 
@@ -98,23 +96,10 @@ async def resolve_version(client: OperatorClient, reference: str) -> tuple[JobSt
     return status, status.latest_version if version is None else version
 
 
-async def get_cluster_policy(
-    client: OperatorClient,
-    account: str | None,
-    origin_id: str | None = None,
-    eligibility: Eligibility | None = None,
-    periods: Periods = (),
-) -> PolicyReply | None:
-    try:
-        return await client.get_policy(account, origin_id, eligibility, periods)
-    except InvalidInputError:
-        return None  # The cluster has no key holders.
-
-
-def select_inherited_keys(candidate: JobSpec, policy: PolicyReply | None) -> dict[str, object]:
+def select_inherited_keys(candidate: JobSpec, policy: PolicyReply) -> dict[str, object]:
     """Return the keys that an evaluation takes from its candidate's job, unless it sets them."""
-    has_budget_period = policy is not None and policy.policy.budget_period
-    return {"periods": candidate.periods if has_budget_period else (), "max_length": candidate.max_length}
+    periods = candidate.periods if policy.policy.budget_period else ()
+    return {"periods": periods, "max_length": candidate.max_length}
 
 
 async def validate_continuation(
@@ -141,7 +126,7 @@ async def _load_submitted_spec(client: OperatorClient, path: Path) -> JobSpec:
         status = await client.get_job(parse_version_reference(spec.candidate)[0])
     except NotFoundError:
         return spec  # The leader decides: an idempotent repetition needs no candidate.
-    inherited_keys = select_inherited_keys(status.spec, await get_cluster_policy(client, None))
+    inherited_keys = select_inherited_keys(status.spec, await client.get_policy())
     return read_job_file(path, **inherited_keys)[0]
 
 
