@@ -1,173 +1,179 @@
-"""The real allocator in virtual time, between simplified schedulers and clients with one trainer each."""
+"""The real allocator and schedulers in virtual time, with model clients that have one trainer each."""
 
+import functools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from statistics import median
 
 from msgspec.structs import replace
 
-from fedlap.coordinator.allocator import ClientAllocator, JobDemand
-from fedlap.coordinator.lease import JobActivity
-from fedlap.coordinator.scheduling.client_registry import InvitedClient
-from fedlap.coordinator.scheduling.selection import count_required_clients
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.coordinator.allocation.allocator import ClientAllocator
+from fedlap.coordinator.scheduling.round_machine import ProgressReported, Reason
+from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
+from fedlap.coordinator.state.service_state import record_cohorts, record_version
 from fedlap.protocol.announcements import ClientReport
-from fedlap.protocol.device_messages import CheckIn, PaceReport
+from fedlap.protocol.device_messages import CheckIn, JobRefusal, PaceReport
+from fedlap.protocol.privacy import BudgetReport, PrivacyPolicy
+from tests.coordinator.jobs import create_change, create_job, create_summary
+from tests.support.masking import MaskedJob
 
 TICK_SECONDS = 5
-TIMEOUT_SECONDS = 30
-STALL_SECONDS = 15
-ABSENCE_SECONDS = 40
+STEP_SECONDS = 20
 FAULTS = ("load_error", "refused_update", "hung_load", "hung_step")
 """A hung call ends when its client leaves the job."""
 FATAL_FAULTS = ("deadlocked_load", "deadlocked_step")
-"""Such a call ends only with a restart of its client."""
+"""Such a call ends only with a restart of its client, which opens no other job until then."""
+ENDLESS_ROUNDS = 10_000
+
+
+@functools.cache
+def create_private_masking():
+    return MaskedJob(policy=PrivacyPolicy(min_sum_size=10), clients_per_round=10).masking
 
 
 @dataclass
 class ModelClient:
     index: int
     is_online: bool = True
-    loaded_job_id: str | None = None
-    declined_job_ids: tuple = ()
+    job: "ModelJob | None" = None
+    """The job that it has opened last."""
+    is_loaded: bool = False
     call: tuple | None = None
-    """The job, the version that is trained or None for a load, and the end time."""
-    trained_round: tuple | None = None
-
-    def is_unloading(self, holder, now):
-        """A client that has left a job during a deadlocked call or a blocking load sends no check-in."""
-        call_job, version, end_time = self.call or (holder, None, now)
-        is_deadlocked = self.call and call_job.faults.get(f"client-{self.index}") in FATAL_FAULTS
-        is_blocking = is_deadlocked or (self.call and call_job.has_blocking_load and version is None)
-        return is_blocking and call_job is not holder and now < end_time
-
-    def create_check_in(self, job_id=None):
-        return CheckIn(
-            job_id,
-            pending_bytes=0 if job_id and self.loaded_job_id == job_id else None,
-            attributes={"index": str(self.index)},
-            declined_job_ids=self.declined_job_ids,
-        )
+    """The round that it trains or None for a load, and the end time."""
+    pace: PaceReport | None = None
+    declined_job_ids: tuple = ()
 
 
 @dataclass
 class ModelJob:
+    """The part of JobRunner that connects a Scheduler to the allocator, without I/O."""
+
     fleet: "ModelFleet"
     job_id: str
-    min_count: int
-    cohort_size: int
-    priority: float = 1
-    eligibility: dict = field(default_factory=dict)
-    round_count: float = math.inf
+    spec_fields: dict
     load_seconds: float = TICK_SECONDS
     client_load_seconds: dict = field(default_factory=dict)
     """By client id, instead of load_seconds."""
-    step_seconds: float = TICK_SECONDS
+    step_seconds: float = STEP_SECONDS
     client_step_seconds: dict = field(default_factory=dict)
-    """By client id, instead of step_seconds."""
-    is_evaluation: bool = False
-    has_blocking_load: bool = False
-    absence_seconds: float = ABSENCE_SECONDS
     faults: dict = field(default_factory=dict)
     """By client id."""
+    download_seconds: float = 0
+    """Precedes each load, and shows in the client's reports."""
+    affordable_count: int | None = None
+    """Makes the job private: the rounds that each client can pay for. A hung step then delivers zeros."""
+    has_outage: bool = False
 
     def __post_init__(self):
-        self.submitted_at, self.commit_times = self.fleet.now, []
-        self.clients, self.member_ids, self.standby_ids, self.delivered_ids = {}, set(), set(), set()
-        self.is_round_open = False
-
-    def list_ready_ids(self):
-        return [
-            key
-            for key, client in self.clients.items()
-            if client.report.pending_bytes is not None and self.is_active(client)
-        ]
-
-    def is_active(self, client):
-        return self.fleet.now <= min(client.present_until, client.progress_at + STALL_SECONDS)
-
-    def get_demand(self):
-        present_clients = [item for item in self.clients.values() if self.fleet.now <= item.present_until]
-        ready_ids = set(self.list_ready_ids())
-        activity = JobActivity(
-            timeout_seconds=TIMEOUT_SECONDS,
-            latest_version=len(self.commit_times),
-            completed_step_count=len(self.delivered_ids),
-            lagging_clients=[item for item in present_clients if item.client_id not in ready_ids],
-            load_seconds=median([self.clients[key].load_seconds or 0 for key in ready_ids] or [0]),
-            has_finished_client=bool(ready_ids & self.delivered_ids if self.is_round_open else ready_ids),
-            is_evaluation=self.is_evaluation,
+        self.descriptor, self.record = create_job(self.job_id, **self.spec_fields)
+        if self.affordable_count is not None:
+            spec = self.descriptor.spec
+            spec = replace(spec, fleet_size=max(len(self.fleet.clients), spec.clients_per_round))
+            self.descriptor = replace(self.descriptor, spec=spec, masking=create_private_masking())
+        self.min_count = self.descriptor.min_updates
+        self.scheduler = Scheduler(self.descriptor, self.record, self.fleet.now, self.fleet.sample)
+        self.invitations, self.get_demand = self.scheduler.invitations, self.scheduler.get_demand
+        self.has_client, self.list_held_clients = (
+            self.invitations.has_client,
+            self.invitations.list_held_clients,
         )
-        return JobDemand(
-            submitted_at=self.submitted_at,
-            priority=self.priority,
-            eligibility=self.eligibility,
-            min_count=self.min_count,
-            cohort_size=self.cohort_size,
-            period_seconds=0,
-            activity=activity,
-            absent_count=len(self.clients) - len(present_clients),
-        )
+        self.find_load_progress_time = self.invitations.find_load_progress_time
+        self.member_ids, self._uninvited_ids = set(), set()
+        self.withdrawn_ids, self.commit_times, self.update_counts = [], [], []
+        self.delivered_ids, self.trained_rounds = defaultdict(set), defaultdict(list)
+        self.lost_round_count = 0
+        """The open rounds that a client began, and left because its invitation ended."""
 
-    def record_reports(self, reports):
-        now = self.fleet.now
-        for report in reports:
-            has_vacancy = sum(map(self.is_active, self.clients.values())) < count_required_clients(
-                self.cohort_size
-            )
-            if has_vacancy or report.client_id in self.standby_ids:
-                client = InvitedClient(report.client_id, report.check_in, now, now + TICK_SECONDS, now, now)
-                self.clients.setdefault(report.client_id, client)
-        return [report.client_id for report in reports if report.client_id in self.clients]
+    @property
+    def is_finished(self):
+        return len(self.commit_times) == self.descriptor.spec.rounds
+
+    @property
+    def client_count(self):
+        """The clients that serve the job now, and will serve its next round."""
+        return self.invitations.present_count
+
+    def list_client_ids(self):
+        return [client.client_id for client in self.list_held_clients()]
+
+    def record_reports(self, reports, *, is_replacement=False):
+        invited_ids = self.invitations.record_reports(reports, self.fleet.now, is_replacement=is_replacement)
+        self.member_ids |= self._uninvited_ids.intersection(invited_ids)
+        self._uninvited_ids -= self.member_ids
+        return invited_ids
 
     def withdraw_client(self, client_id):
-        self.clients.pop(client_id, None)
+        self.invitations.withdraw_client(client_id)
+        self._uninvited_ids |= {client_id} & self.member_ids
+        self.member_ids.discard(client_id)
+        self.withdrawn_ids.append(client_id)
 
-    def set_standby_ids(self, client_ids):
-        self.standby_ids = client_ids
+    def create_budget(self, client_id):
+        if self.affordable_count is None:
+            return None
+        rounds = self.trained_rounds[client_id]
+        remaining_count = self.affordable_count - len(rounds)
+        return BudgetReport(float(remaining_count), remaining_count, tuple(rounds[-2:]))
 
-    def announce_change(self):
-        pass
+    def run_scheduler(self):
+        now, scheduler = self.fleet.now, self.scheduler
+        for item in scheduler.open_rounds:
+            if len(self.delivered_ids[item.number]) != len(item.progress.delivered_ids):
+                scheduler.record_progress(item, ProgressReported(set(self.delivered_ids[item.number])), now)
+        scheduler.record_outage(Reason("outage", "") if self.has_outage else None, now)
+        scheduler.refresh_plans(now)
+        match scheduler.decide_action(now):
+            case "seal":
+                self._commit_round(scheduler.open_rounds[0])
+            case CohortChange() as change:
+                self._apply_record(record_cohorts(self.record, change.cohorts), change)
 
-    def run_round(self):
-        now, ready_ids = self.fleet.now, self.list_ready_ids()
-        self.is_round_open |= len(ready_ids) >= self.min_count
-        for key, client in list(self.clients.items()):
-            if key in self.delivered_ids or (key in ready_ids and not self.is_round_open):
-                client.progress_at = now
-            if now > client.present_until + self.absence_seconds:
-                del self.clients[key]
-        if len(self.delivered_ids) >= self.min_count:
-            if len(ready_ids) >= self.cohort_size:
-                retained_ids = {*ready_ids[: count_required_clients(self.cohort_size)], *self.standby_ids}
-                self.clients = {
-                    key: client
-                    for key, client in self.clients.items()
-                    if key in retained_ids or (key not in ready_ids and self.is_active(client))
-                }
-            self.commit_times.append(now)
-            self.delivered_ids = set()
+    def _commit_round(self, open_round):
+        now, number, count = self.fleet.now, open_round.number, len(open_round.progress.delivered_ids)
+        choose_surplus = functools.partial(self.fleet.allocator.choose_surplus, self.job_id, now)
+        change = self.scheduler.plan_next_cohort(now, choose_surplus)
+        summary = create_summary(
+            number, committed_unix_seconds=now, assigned_count=len(open_round.client_ids), counted_count=count
+        )
+        record = record_cohorts(self.record, change.cohorts)
+        self._apply_record(record_version(record, "", create_change(number, 0), [summary]), change, count)
+        self.commit_times.append(now)
+        self.update_counts.append(count)
+
+    def _apply_record(self, record, change, update_count=0):
+        self.record = record
+        self.scheduler.apply_record(record, self.fleet.now, change.released_ids, [20] * update_count)
+        member_ids = {key for cohort in record.cohorts for key in cohort.client_ids}
+        self._uninvited_ids &= member_ids
+        self.member_ids = member_ids - self._uninvited_ids
 
 
 class ModelFleet:
-    def __init__(self, client_count, generator):
+    def __init__(self, client_count, generator, check_ins_per_tick=None):
         self.clients = {f"client-{index}": ModelClient(index) for index in range(client_count)}
-        self.allocator, self.jobs, self.now = ClientAllocator(), {}, 0.0
-        self.intermittent_ids = []
-        self._generator = generator
+        self.allocator, self.sample, self.now = ClientAllocator(), FleetSample(), 0.0
+        self.jobs, self.intermittent_ids = {}, []
+        self._generator, self._check_ins_per_tick = generator, check_ins_per_tick
 
-    def add_job(self, **fields):
-        job = ModelJob(self, f"job-{len(self.jobs)}", **fields)
+    def add_job(self, min_count, cohort_size, round_count=ENDLESS_ROUNDS, **fields):
+        """`fields` are those of ModelJob and JobSpec."""
+        model_fields = {key: fields.pop(key) for key in fields.keys() & ModelJob.__dataclass_fields__}
+        fields |= {"min_updates": min_count, "clients_per_round": cohort_size, "rounds": round_count}
+        job = ModelJob(self, f"job-{len(self.jobs)}", fields, **model_fields)
         self.jobs[job.job_id] = job
-        self.allocator.add_job(job.job_id, job, self.now)
+        self.allocator.add_job(job.descriptor, len(self.jobs), job, self.now)
         return job
+
+    def restart_client(self, client_id, is_online=True):
+        self.clients[client_id] = ModelClient(self.clients[client_id].index, is_online)
 
     def run_until(self, is_done, timeout_seconds):
         """Return whether `is_done()` became true."""
         end_time = self.now + timeout_seconds
         while self.now < end_time and not is_done():
             self._run_tick()
-        return is_done()
+        return bool(is_done())
 
     def run_for(self, seconds):
         self.run_until(lambda: False, seconds)
@@ -175,71 +181,103 @@ class ModelFleet:
     def _run_tick(self):
         self.now += TICK_SECONDS
         for key in self.intermittent_ids:
-            if self._generator.random() < 0.03:
-                self.clients[key] = ModelClient(self.clients[key].index, not self.clients[key].is_online)
-        holders, idle_reports = {key: job for job in self.jobs.values() for key in job.clients}, []
+            if self._generator.random() < 0.01:
+                self.restart_client(key, not self.clients[key].is_online)
+        jobs = [job for job in self.jobs.values() if not job.is_finished]
+        invitations = [(key, job) for job in jobs for key in job.member_ids.union(job.list_client_ids())]
+        assert set(Counter(key for key, _ in invitations).values()) <= {1}
+        job_reports, idle_ids = defaultdict(list), []
         for key, client in self.clients.items():
-            if client.is_unloading(holders.get(key), self.now):
+            job = self.jobs.get(self.allocator.find_job_id(key))
+            if not client.is_online or (client.call and client.job is not job and not self._end_call(key)):
                 continue
-            if client.is_online and key in holders:
-                self._run_client(key, client, holders[key])
-            elif client.is_online:
-                idle_reports.append(ClientReport(key, client.create_check_in()))
-        for job in self.jobs.values():
-            job.run_round()
-            if len(job.commit_times) >= job.round_count:
+            if job is None or not self._run_client(key, client, job):
+                idle_ids.append(key)
+            else:
+                job_reports[job.job_id].append(ClientReport(key, self._create_check_in(key), True))
+        self._generator.shuffle(idle_ids)
+        first_contacts = []
+        for key in idle_ids[: self._check_ins_per_tick]:
+            report = ClientReport(key, self._create_check_in(key))
+            (job_reports[report.check_in.job_id] if report.check_in.job_id else first_contacts).append(report)
+        self.allocator.route_reports(job_reports, first_contacts)
+        for job in jobs:
+            job.run_scheduler()
+            if job.is_finished:
                 self.allocator.remove_job(job.job_id)
-                job.clients = {}
-        self._generator.shuffle(idle_reports)
-        self.allocator.route_reports({}, idle_reports, self.now)
-        self.allocator.rebalance_clients(self.now)
-        invitation_counts = Counter(key for job in self.jobs.values() for key in job.clients)
-        assert set(invitation_counts.values()) <= {1}
+        self.allocator.update_states(self.now)
+
+    def _end_call(self, key):
+        """Cancel the call of a client that has left its job. Return whether the client can check in."""
+        client = self.clients[key]
+        number, end_time = client.call
+        fault = client.job.faults.get(key)
+        if end_time > self.now and fault not in FAULTS and (number is None or end_time == math.inf):
+            return False
+        client.job.lost_round_count += (number or 0) > len(client.job.commit_times) and end_time > self.now
+        client.call = None
+        return True
+
+    def _create_check_in(self, key):
+        client = self.clients[key]
+        job, attributes = client.job, {"index": str(client.index)}
+        if job is None:
+            return CheckIn(attributes=attributes, declined_job_ids=client.declined_job_ids)
+        is_declined, loading_bytes = job.job_id in client.declined_job_ids, None
+        if client.call and not client.is_loaded and job.download_seconds:
+            loading_bytes = int(max(client.call[1] - job.load_seconds - self.now, 0))
+        return CheckIn(
+            job.job_id,
+            len(job.commit_times),
+            pending_bytes=0 if client.is_loaded else None,
+            loading_bytes=loading_bytes,
+            is_available=not is_declined,
+            refusal=JobRefusal("policy" if client.is_loaded else "load_error") if is_declined else None,
+            contributed_rounds=len(job.trained_rounds[key]),
+            budget=job.create_budget(key),
+            pace=client.pace,
+            upload_bytes_per_second=1e7,
+            download_bytes_per_second=1e7,
+            attributes=attributes,
+            declined_job_ids=tuple(item for item in client.declined_job_ids if item != job.job_id),
+        )
 
     def _run_client(self, key, client, job):
-        invited, fault = job.clients[key], job.faults.get(key)
+        """Return whether the client accepts its invitation."""
+        fault = job.faults.get(key)
+        if job.job_id in client.declined_job_ids:
+            return False
+        if client.job is not job:
+            client.job, client.is_loaded, client.pace = job, False, None
+        if client.call and client.call[1] <= self.now:
+            number, client.call, client.is_loaded = client.call[0], None, True
+            if number is not None:
+                job.trained_rounds[key].append(number)
+                if fault != "refused_update" and not job.has_outage:
+                    job.delivered_ids[number].add(key)
         if client.call:
-            call_job, version, end_time = client.call
-            is_cancelled = call_job is not job and call_job.faults.get(key) in ("hung_load", "hung_step")
-            if is_cancelled or self.now >= end_time:
-                client.call = None
-            if self.now >= end_time and version is None:
-                client.loaded_job_id = call_job.job_id
-            elif self.now >= end_time and call_job is job:
-                client.trained_round = job.job_id, version
-                if fault != "refused_update" and version == len(job.commit_times):
-                    job.delivered_ids.add(key)
-                    invited.record_delivery(version + 1, TICK_SECONDS)
-                    invited.progress_at = self.now
-        check_in = client.create_check_in(job.job_id)
-        if client.trained_round and client.trained_round[0] == job.job_id:
-            check_in = replace(check_in, pace=PaceReport(client.trained_round[1] + 1, TICK_SECONDS))
-        invited.record_report(check_in, self.now, TICK_SECONDS)
-        if client.call:
-            return
-        if client.loaded_job_id != job.job_id and fault == "load_error":
+            return True
+        if not client.is_loaded and fault == "load_error":
             client.declined_job_ids += (job.job_id,)
-            job.withdraw_client(key)
-        elif client.loaded_job_id != job.job_id:
-            load_seconds = job.client_load_seconds.get(key, job.load_seconds)
-            seconds = math.inf if fault in ("hung_load", "deadlocked_load") else load_seconds
-            client.call, client.loaded_job_id, client.trained_round = (
-                (job, None, self.now + seconds),
-                None,
-                None,
-            )
-        elif job.is_round_open and client.trained_round != (job.job_id, len(job.commit_times)):
-            step_seconds = job.client_step_seconds.get(key, job.step_seconds)
-            seconds = math.inf if fault in ("hung_step", "deadlocked_step") else step_seconds
-            client.call = job, len(job.commit_times), self.now + seconds
+        elif not client.is_loaded:
+            seconds = job.download_seconds + job.client_load_seconds.get(key, job.load_seconds)
+            client.call = None, math.inf if fault in ("hung_load", "deadlocked_load") else self.now + seconds
+        elif numbers := [
+            item.number
+            for item in job.scheduler.open_rounds
+            if item.number not in job.trained_rounds[key][-2:] and key in item.client_ids
+        ]:
+            self._start_round(key, client, job, numbers[0])
+        return True
 
-
-def run_three_slow_jobs(generator, load_seconds):
-    """Return whether all commit within three loads. A moved client is absent until its previous load ends."""
-    min_count, jobs = generator.randint(2, 5), []
-    fleet = ModelFleet(3 * min_count, generator)
-    fields = {"load_seconds": load_seconds, "has_blocking_load": True, "absence_seconds": 80}
-    for _ in range(3):
-        jobs.append(fleet.add_job(min_count=min_count, cohort_size=3 * min_count, **fields))
-        fleet.run_for(10)
-    return fleet.run_until(lambda: all(job.commit_times for job in jobs), 3 * load_seconds + 60)
+    def _start_round(self, key, client, job, number):
+        seconds = job.client_step_seconds.get(key, job.step_seconds)
+        if len(job.trained_rounds[key]) == job.affordable_count:
+            client.declined_job_ids += (job.job_id,)
+        elif job.faults.get(key) in ("hung_step", "deadlocked_step") and job.affordable_count is None:
+            client.call = number, math.inf
+        else:
+            # A client without a schedule has no pace until its first step ends.
+            has_pace = job.trained_rounds[key] or seconds <= STEP_SECONDS or job.affordable_count is not None
+            client.call, client.pace = (number, self.now + seconds), PaceReport(number, seconds)
+            client.pace = client.pace if has_pace else None

@@ -58,7 +58,7 @@ async def test_an_extreme_job_that_the_validation_misses_pauses(tmp_path, monkey
 
 @pytest.mark.parametrize("method", ["__init__", "create_announcement", "record_reports", "_summarise_round"])
 async def test_any_error_of_a_runner_pauses_its_job_until_it_is_resumed(tmp_path, monkeypatch, method):
-    def raise_error(*arguments):
+    def raise_error(*arguments, **options):
         raise ZeroDivisionError("planted")
 
     async with run_servers(tmp_path) as operator, run_clients(tmp_path, [TinyTrainer(), TinyTrainer()]):

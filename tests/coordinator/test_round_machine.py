@@ -43,25 +43,6 @@ def test_round_decision(delivered_count, active_upload_count, now, expected):
     assert (machine.decide_action(now), machine.reason.code) == expected
 
 
-@pytest.mark.parametrize(
-    ("delivered_count", "ready_indices", "period_count", "expected"),
-    [
-        (1, range(11, 15), 9.9, True),
-        (1, range(11, 15), 10.1, False),
-        (1, range(11, 14), 9.9, False),
-        (1, range(11), 9.9, False),
-        (5, range(11, 15), 9.9, False),
-        (0, range(11, 16), 9.9, False),
-    ],
-    ids=["waiting", "timed_out", "too_few", "only_members", "min_updates_reached", "no_update"],
-)
-def test_replacements_wait_until_the_first_timeout(delivered_count, ready_indices, period_count, expected):
-    machine = create_machine(11)
-    report_progress(machine, delivered_count)
-    ready_ids = {f"client-{index}" for index in ready_indices}
-    assert machine.has_waiting_replacements(ready_ids, period_count * machine.plan.period_seconds) == expected
-
-
 def test_an_extended_round_seals_when_it_reaches_min_updates():
     machine = create_machine(11)
     assert [machine.decide_action(now) for now in (10.01, 10.5)] == ["announce", "wait"]

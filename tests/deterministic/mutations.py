@@ -4,7 +4,7 @@ from fedlap.aggregation.masking import masked
 from fedlap.aggregator.exchange import ExchangeService
 from fedlap.client.state.check_ins import CheckIns
 from fedlap.client.state.job import JobState
-from fedlap.coordinator.allocator import ClientAllocator
+from fedlap.coordinator.allocation.allocator import ClientAllocator
 from fedlap.coordinator.api.operator_api import OperatorApi
 from fedlap.coordinator.commit import preparer, selection
 from fedlap.key_holder.leader import KeyHolderLeader
@@ -16,7 +16,7 @@ from tests.replication.simulation.mutations import Mutation
 
 MUTATIONS = {
     "resumed_job_keeps_its_members": Mutation(
-        ClientAllocator, "add_job", "self.withdraw_shared_members(job_id, job.member_ids)", "pass"
+        ClientAllocator, "add_job", "self.withdraw_shared_members(descriptor.job_id, job.member_ids)", "pass"
     ),
     "commit_without_majority": Mutation(
         Leadership, "write", "await self._store_on_majority(record,", "self.payload = payload; ("

@@ -27,13 +27,15 @@ SETTINGS = Settings(rounds=3, train_seconds=4.0, client_count=4, aggregator_coun
 FAULTS = ("load_error", "hung_load", "hung_round")
 DELAYS = ("slow_load", "slow_step")
 DELAY_SECONDS = 100
-"""Above three of a tiny model's timeouts."""
+"""Above three of a tiny model's progress timeouts."""
+TIMEOUT = {"commit_timeout_seconds": 60}
+"""The default of 600 s would only lengthen these simulations. tests/coordinator covers it."""
 
 
 @pytest.fixture
 def client_faults(monkeypatch):
     """Return a dict from (client index, job id) to the fault or delay that the client then has."""
-    faults, job_ids = {}, {}
+    faults, job_ids, deadlocked_learners = {}, {}, set()
 
     async def load_model(learner, job, *arguments, load_model=VirtualTimeLearner.load_model):
         job_ids[learner] = job.job_id
@@ -50,13 +52,20 @@ def client_faults(monkeypatch):
         match faults.get((learner._settings.index, job_ids[learner])):
             case "hung_round":
                 await asyncio.Event().wait()
-            case "deadlocked_round":  # A call that ignores its cancellation also blocks the first job.
-                faults[learner._settings.index, JOB_ID] = "hung_round"
+            case "deadlocked_round":
+                deadlocked_learners.add(learner)
                 await asyncio.Event().wait()
             case "slow_step":
                 await asyncio.sleep(DELAY_SECONDS + learner._settings.index * 3)
         return await train_round(learner, plan)
 
+    async def unload_model(learner, unload_model=VirtualTimeLearner.unload_model):
+        """A call that ignores its cancellation blocks the trainer's thread, on which the unload runs."""
+        if learner in deadlocked_learners:
+            await asyncio.Event().wait()
+        await unload_model(learner)
+
+    monkeypatch.setattr(VirtualTimeLearner, "unload_model", unload_model)
     monkeypatch.setattr(VirtualTimeLearner, "load_model", load_model)
     monkeypatch.setattr(VirtualTimeLearner, "train_round", train_round)
     ignore_planted_errors(monkeypatch)
@@ -76,16 +85,34 @@ def withdrawals(monkeypatch):
     return entries
 
 
+@pytest.fixture
+def refuse_checks(monkeypatch):
+    """Return a function that makes the key holders refuse a job's updates, and returns those requests."""
+
+    def refuse_job(cluster, job_id):
+        async def check_updates(client, request, *arguments, check_updates=KeyHolderClient.check_updates):
+            if cluster.checker.get_descriptor(request.round.descriptor_digest).job_id == job_id:
+                refusals.append(request)
+                raise NotFoundError("planted")
+            return await check_updates(client, request, *arguments)
+
+        refusals = []
+        monkeypatch.setattr(KeyHolderClient, "check_updates", check_updates)
+        return refusals
+
+    return refuse_job
+
+
 def run_checked_simulation(run_schedule, seed=0, **settings):
     cluster = run_simulation(run_schedule, seed, replace(SETTINGS, **settings))
     assert not cluster.checker.violations, "\n".join(cluster.log_lines[-20:])
 
 
 @pytest.mark.parametrize("seed", [*range(12), 16])
-def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_faults):
+def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_faults, refuse_checks):
     """Clients 0 to 3 are reliable in the viable jobs. The checker reports a client that is in two jobs."""
     generator, client_count = random.Random(seed), 8
-    kinds = ["viable", *generator.choices(["viable", "too_large", "refused_values", *FAULTS], k=3)]
+    kinds = ["viable", *generator.choices(["viable", "too_large", "refused_updates", *FAULTS], k=3)]
     generator.shuffle(kinds)
 
     async def restart_client_repeatedly(cluster, host):
@@ -105,13 +132,15 @@ def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_fa
             for index in range(client_count):
                 fault = generator.choice([None, *FAULTS]) if index >= 4 else None
                 client_faults[index, job_id] = kind if kind in FAULTS else fault
+            if kind == "refused_updates":
+                refuse_checks(cluster, job_id)
             min_updates = client_count + 1 if kind == "too_large" else generator.randint(2, 4)
             await cluster.start_concurrent_job(
                 job_id,
                 priority=generator.choice([0.01, 1, 100]),
                 min_updates=min_updates,
                 clients_per_round=min_updates + generator.randint(0, 4),
-                **{"max_update_rms": 1e-6} if kind == "refused_values" else {},
+                **TIMEOUT,
             )
             await asyncio.sleep(generator.uniform(0, 20))
         end_time = asyncio.get_running_loop().time() + 600
@@ -123,61 +152,34 @@ def test_every_viable_job_finishes_among_random_jobs_and_clients(seed, client_fa
     run_checked_simulation(run_schedule, seed, client_count=client_count)
 
 
-@pytest.mark.parametrize("cause", ["key_holders", "refused_values", "hung_round", "hung_load"])
-def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults):
+@pytest.mark.parametrize("cause", ["refused_updates", "hung_round", "hung_load"])
+def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults, refuse_checks):
     async def run_schedule(cluster):
         await cluster.start_servers()
-        fields = {"secure_aggregation": False, "update_rms": None}
-        stalled_fields = fields | {"max_update_rms": 1e-6} if cause == "refused_values" else {}
-        await cluster.start_job(rounds=1000, priority=100, min_updates=3, **stalled_fields)
+        refusals = refuse_checks(cluster, JOB_ID) if cause == "refused_updates" else None
+        await cluster.start_job(rounds=1000, priority=100, min_updates=3, **TIMEOUT)
         await cluster.start_clients()
         await asyncio.sleep(15)
-        await cluster.start_concurrent_job(OTHER_ID, min_updates=3, **fields)
-        for host in cluster.list_hosts("key-holder") if cause == "key_holders" else ():
-            await cluster.kill_host(host)
-        await cluster.wait_for_version(3, 90, OTHER_ID)
+        await cluster.start_concurrent_job(OTHER_ID, min_updates=3)
+        await cluster.wait_for_version(1, 90, OTHER_ID)
+        assert "exceeded its commit_timeout_seconds" in (await cluster.get_status()).reason
+        await cluster.wait_for_version(3, 30, OTHER_ID)
+        assert refusals != []
 
     client_faults |= {(0, JOB_ID): cause, (1, JOB_ID): cause}
-    run_checked_simulation(run_schedule, key_holder_count=3)
+    run_checked_simulation(run_schedule)
 
 
-def test_a_job_whose_range_checks_are_refused_gives_up_its_clients(monkeypatch):
-    async def refuse_checks(*arguments):
-        refusals.append(arguments)
-        raise NotFoundError("planted")
-
+def test_a_job_keeps_its_clients_through_an_outage_of_the_key_holders(withdrawals):
     async def run_schedule(cluster):
-        await cluster.start_servers()
-        await cluster.start_job(rounds=1000, priority=100, min_updates=3)
-        await cluster.start_clients()
-        await cluster.wait_for_version(1)
-        await cluster.start_concurrent_job(OTHER_ID, min_updates=3, secure_aggregation=False, update_rms=None)
-        monkeypatch.setattr(KeyHolderClient, "check_updates", refuse_checks)
-        await cluster.wait_for_version(3, 120, OTHER_ID)
-
-    refusals = []
-    run_checked_simulation(run_schedule, key_holder_count=3)
-    assert refusals
-
-
-def test_a_blocked_job_takes_its_clients_back_after_the_outage():
-    async def run_schedule(cluster):
-        await cluster.start_servers()
-        await cluster.start_job(rounds=1000, priority=100, min_updates=3)
-        await cluster.start_clients()
-        await cluster.wait_for_version(1)
-        await cluster.start_concurrent_job(
-            OTHER_ID, rounds=1000, min_updates=3, secure_aggregation=False, update_rms=None
-        )
-        for host in cluster.list_hosts("key-holder"):
-            await cluster.kill_host(host)
-        await cluster.wait_for_version(50, 300, OTHER_ID)
-        assert (await cluster.get_status(OTHER_ID)).reason_code != "no_key_holder"
-        for host in cluster.list_hosts("key-holder"):
-            host.start_process()
+        await start_competing_jobs(cluster)
+        await cluster.kill_host(key_holder := cluster.list_hosts("key-holder")[0])
+        await asyncio.sleep(200)
+        key_holder.start_process()
         await cluster.wait_for_version(cluster.checker.get_announced_version() + 3, 90)
 
-    run_checked_simulation(run_schedule, key_holder_count=3)
+    run_checked_simulation(run_schedule)
+    assert not withdrawals
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -187,14 +189,13 @@ def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fa
         await cluster.start_job(rounds=1000, priority=0.01, eligibility={"index": AttributeRange(max=3)})
         await cluster.start_clients()
         await cluster.wait_for_version(1)
-        await cluster.start_concurrent_job(OTHER_ID, priority=100, min_updates=3)
+        await cluster.start_concurrent_job(OTHER_ID, priority=100, min_updates=3, **TIMEOUT)
         await cluster.wait_for_version(3, 180, OTHER_ID)
 
     client_faults |= {(index, OTHER_ID): fault for index in range(4, 8)}
     run_checked_simulation(run_schedule, client_count=8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replacements hang too, and never return")
 def test_an_urgent_job_with_one_working_client_leaves_a_healthy_job_its_minimum(client_faults):
     async def run_schedule(cluster):
         await cluster.start_servers()
@@ -202,8 +203,10 @@ def test_an_urgent_job_with_one_working_client_leaves_a_healthy_job_its_minimum(
         await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=4, eligibility=eligibility)
         await cluster.start_clients()
         await cluster.wait_for_version(5)
-        await cluster.start_concurrent_job(OTHER_ID, priority=100, min_updates=3, clients_per_round=3)
-        await asyncio.sleep(150)
+        await cluster.start_concurrent_job(
+            OTHER_ID, priority=100, min_updates=3, clients_per_round=3, **TIMEOUT
+        )
+        await asyncio.sleep(300)
         await cluster.wait_for_version(cluster.checker.get_announced_version(JOB_ID) + 2, 120)
 
     client_faults |= {(index, OTHER_ID): "deadlocked_round" for index in range(5)}
@@ -218,7 +221,9 @@ def test_two_jobs_exchange_the_clients_that_fail_in_only_one(seed, fault, client
         await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=3 + seed)
         await cluster.start_clients()
         await cluster.wait_for_version(1)
-        await cluster.start_concurrent_job(OTHER_ID, rounds=6, min_updates=3, clients_per_round=3 + seed)
+        await cluster.start_concurrent_job(
+            OTHER_ID, rounds=6, min_updates=3, clients_per_round=3 + seed, **TIMEOUT
+        )
         await cluster.wait_for_version(6, 400, OTHER_ID)
 
     client_faults |= {(index, OTHER_ID): fault for index in random.Random(seed).sample(range(6), 3)}
@@ -231,7 +236,6 @@ def test_a_slow_job_starts_beside_a_healthy_one(client_count, delay, client_faul
     check_start_of_slow_job(client_count, delay, client_faults)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first round's slow members look hung")
 def test_a_job_with_slow_steps_starts_beside_a_healthy_one_in_another_schedule(client_faults):
     check_start_of_slow_job(10, "slow_step", client_faults, seed=3)
 
@@ -267,7 +271,7 @@ def test_two_slow_jobs_start_together(delay, client_faults):
 def test_a_job_whose_steps_hang_leaves_a_healthy_job_its_minimum(priority, client_faults, withdrawals):
     async def run_schedule(cluster):
         await cluster.start_servers()
-        await cluster.start_job(rounds=1000, priority=priority, min_updates=3, clients_per_round=3)
+        await cluster.start_job(rounds=1000, priority=priority, min_updates=3, clients_per_round=3, **TIMEOUT)
         await cluster.start_concurrent_job(OTHER_ID, rounds=1000, min_updates=3, clients_per_round=3)
         await cluster.start_clients()
         for job_id in (JOB_ID, OTHER_ID):
@@ -302,8 +306,8 @@ def test_two_slow_jobs_start_if_the_first_has_invited_all_clients(client_faults,
             await cluster.start_concurrent_job(job_id, rounds=1000, min_updates=3, clients_per_round=6)
             await asyncio.sleep(20)
         await cluster.wait_for_version(1, DELAY_SECONDS)
-        assert OTHER_ID not in dict(withdrawals)
-        # A moved client ends the first job's load, and then needs one load of the second.
+        assert not withdrawals
+        # The first job releases clients at its commit, and they then need one load of the second.
         await cluster.wait_for_version(1, 1.5 * DELAY_SECONDS, OTHER_ID)
 
     client_faults |= {(index, job_id): "slow_load" for index in range(8) for job_id in (JOB_ID, OTHER_ID)}
@@ -332,11 +336,11 @@ def test_a_client_that_moves_while_its_cohort_is_recorded_serves_one_job(monkeyp
 
     async def run_schedule(cluster):
         await cluster.start_servers()
-        await cluster.start_job()
+        await cluster.start_job(**TIMEOUT)
         await cluster.start_clients()
         await asyncio.sleep(5)
         await cluster.start_concurrent_job(OTHER_ID, priority=10, min_updates=4)
-        await cluster.wait_for_version(3, 60, OTHER_ID)
+        await cluster.wait_for_version(3, 120, OTHER_ID)
 
     monkeypatch.setattr(StateStore, "update_job", delay_first_cohort)
     run_checked_simulation(run_schedule)
@@ -374,10 +378,10 @@ def test_a_slow_job_that_moves_keeps_its_clients(
     run_checked_simulation(run_schedule, train_seconds=train_seconds, parameter_count=2**16 // block_count)
 
 
-async def start_competing_jobs(cluster):
-    """JOB_ID needs all four clients, and has the stronger claim."""
+async def start_competing_jobs(cluster, **spec_fields):
+    """JOB_ID needs all four clients, and OTHER_ID waits for them."""
     await cluster.start_servers()
-    await cluster.start_job(rounds=1000, priority=100, min_updates=4)
+    await cluster.start_job(rounds=1000, priority=100, min_updates=4, **spec_fields)
     await cluster.start_clients()
     await cluster.wait_for_version(2)
     await cluster.start_concurrent_job(OTHER_ID, min_updates=2)
@@ -405,7 +409,7 @@ def test_a_job_whose_upload_gains_no_byte_gives_up_its_clients(monkeypatch):
 
     async def run_schedule(cluster):
         nonlocal is_stalled
-        await start_competing_jobs(cluster)
+        await start_competing_jobs(cluster, **TIMEOUT)
         is_stalled = True
         await cluster.wait_for_version(1, 200, OTHER_ID)
 
@@ -417,7 +421,7 @@ def test_a_job_whose_upload_gains_no_byte_gives_up_its_clients(monkeypatch):
 
 def test_a_job_with_hung_clients_gives_them_up_when_its_slow_upload_ends(client_faults):
     async def run_schedule(cluster):
-        await start_competing_jobs(cluster)
+        await start_competing_jobs(cluster, **TIMEOUT)
         client_faults.update({(0, JOB_ID): "hung_round", (1, JOB_ID): "hung_round"})
         await cluster.wait_for_version(3)  # Its training began before the fault.
         cluster.list_hosts("client")[3].uplink.set_rate(2000)
@@ -432,7 +436,7 @@ def test_a_job_with_hung_clients_gives_them_up_during_a_long_upload(
     bytes_per_second, client_faults, withdrawals
 ):
     async def run_schedule(cluster):
-        await start_competing_jobs(cluster)
+        await start_competing_jobs(cluster, **TIMEOUT)
         client_faults.update({(0, JOB_ID): "hung_round", (1, JOB_ID): "hung_round"})
         await cluster.wait_for_version(3)  # Its training began before the fault.
         cluster.list_hosts("client")[3].uplink.set_rate(bytes_per_second)
@@ -448,8 +452,9 @@ async def start_incomplete_evaluation(cluster, **spec_fields):
     await cluster.start_job(rounds=1000, min_updates=3, clients_per_round=4)
     await cluster.start_clients()
     await cluster.wait_for_version(2)
+    await control_job(cluster, JOB_ID, "pause")  # A running job keeps its minimum.
     spec_fields |= {"kind": "evaluation", "baseline": f"{JOB_ID}@0", "candidate": f"{JOB_ID}@2"}
-    spec = JobSpec(rounds=1, min_updates=4, clients_per_round=4, priority=5, **spec_fields)
+    spec = JobSpec(rounds=1, min_updates=4, clients_per_round=4, priority=5, **TIMEOUT, **spec_fields)
     cluster.job_ids.append(OTHER_ID)
     cluster.concurrent_job_ids |= {JOB_ID, OTHER_ID}
     cluster.checker.record_submission(OTHER_ID)
@@ -462,7 +467,6 @@ async def start_incomplete_evaluation(cluster, **spec_fields):
 def test_a_resumed_evaluation_withholds_no_delivered_client_from_an_urgent_job(client_faults):
     async def run_schedule(cluster):
         await start_incomplete_evaluation(cluster)
-        await control_job(cluster, JOB_ID, "pause")  # Otherwise it takes the evaluation's clients.
         await control_job(cluster, OTHER_ID, "pause")
         await asyncio.sleep(3)
         await control_job(cluster, OTHER_ID, "resume")

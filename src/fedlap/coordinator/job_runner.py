@@ -2,8 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Mapping, Sequence, Set
-from statistics import median
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -11,7 +10,7 @@ from fedlap import failpoints
 from fedlap.aggregation.masking.masked import count_released_stripes
 from fedlap.coordinator.aggregators.load import AggregatorLoad
 from fedlap.coordinator.aggregators.pool import AggregatorPool, IncompleteRound
-from fedlap.coordinator.allocator import JobDemand
+from fedlap.coordinator.allocation.allocator import ClientAllocator
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.commit.preparer import PreparedVersion
 from fedlap.coordinator.commit.sealer import Sealer
@@ -19,7 +18,6 @@ from fedlap.coordinator.commit.step_times import compute_step_seconds
 from fedlap.coordinator.feedback.collector import FeedbackCollector
 from fedlap.coordinator.feedback.quality import add_statistics, assess_comparison, assess_quality
 from fedlap.coordinator.funnel.outcomes import ClientOutcomes
-from fedlap.coordinator.lease import JobActivity
 from fedlap.coordinator.remaining_costs import fetch_remaining_costs
 from fedlap.coordinator.scheduling.planner import count_storable_stripes
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine, SealFailed
@@ -40,9 +38,6 @@ logger = logging.getLogger(__name__)
 _POLLS_PER_STALL_TIMEOUT = 30
 _MAX_POLL_SECONDS = 0.1
 _COST_RETRY_SECONDS = 1.0
-# A working client reports progress within this many periods, or the time of a slow load.
-_ACTIVITY_TIMEOUT_PERIODS = 4
-_MIN_ACTIVITY_TIMEOUT_SECONDS = 30.0
 
 
 class JobRunner:
@@ -72,9 +67,8 @@ class JobRunner:
         self.incomplete_round: IncompleteRound | None = None
         self._uninvited_ids: set[str] = set()
         """The members of the open rounds that the allocator has withdrawn."""
-        self._step_times: dict[str, float] = {}
-        """Of the current seal."""
-        self._check_new_members: Callable[[Set[str]], None] = lambda member_ids: None
+        self._allocator = ClientAllocator()
+        """It has no job until `run` replaces it."""
         self.member_ids: set[str] = set()
         self._announce_record()
 
@@ -103,13 +97,10 @@ class JobRunner:
         )
         return min(timeout_seconds / _POLLS_PER_STALL_TIMEOUT, _MAX_POLL_SECONDS)
 
-    async def run(self, check_new_members: Callable[[Set[str]], None]) -> None:
-        """Run rounds until the job leaves the phase "running".
-
-        `check_new_members` gets the clients that a record has made members, before they are announced.
-        """
+    async def run(self, allocator: ClientAllocator) -> None:
+        """Run rounds until the job leaves the phase "running". `allocator` must have the job."""
         failpoints.current_job_id.set(self.job_id)
-        self._check_new_members = check_new_members
+        self._allocator = allocator
         try:
             await run_until_first_exit(self._track_progress(), self._perform_actions())
         finally:
@@ -126,67 +117,6 @@ class JobRunner:
         is_overdue = self.incomplete_round is not None and self.incomplete_round.is_overdue
         return self.is_running and self.chain.latest_version < number and not is_overdue
 
-    def get_demand(self) -> JobDemand:
-        job, invitations = self.chain.descriptor, self.scheduler.invitations
-        return JobDemand(
-            submitted_at=self.job.submitted_unix_seconds,
-            priority=job.spec.priority,
-            eligibility=job.spec.eligibility,
-            format_version=job.format_version,
-            min_count=job.min_updates,
-            cohort_size=invitations.cohort_size,
-            period_seconds=invitations.period_seconds or 0.0,
-            absent_count=len(invitations.readiness.absent),
-            activity=self._measure_activity(),
-        )
-
-    def _measure_activity(self) -> JobActivity:
-        scheduler, min_updates = self.scheduler, self.chain.descriptor.min_updates
-        invitations, open_rounds = scheduler.invitations, scheduler.open_rounds
-        periods = [item.plan.period_seconds for item in open_rounds if item.plan]
-        period_seconds = max(periods, default=invitations.period_seconds or 0.0)
-        timeout_seconds = max(
-            _ACTIVITY_TIMEOUT_PERIODS * period_seconds,
-            invitations.max_load_seconds,
-            _MIN_ACTIVITY_TIMEOUT_SECONDS,
-        )
-        readiness, update_count, is_uploading = invitations.readiness, 0, False
-        has_waiting_replacements = has_only_invalid_updates = False
-        ready_ids = {client.client_id for client in readiness.ready}
-        finished_ids = set(ready_ids)
-        active_ids = ready_ids.union(client.client_id for client in readiness.catching_up)
-        if open_rounds:
-            finished_ids &= {key for item in open_rounds for key in item.progress.delivered_ids}
-        for item in open_rounds:
-            finished_ids -= set(item.client_ids).difference(item.progress.delivered_ids)
-        for oldest in open_rounds[:1]:
-            update_count = min(len(oldest.progress.delivered_ids), min_updates)
-            possible_count = len(active_ids.union(oldest.progress.delivered_ids))
-            refusal_counts = self._pool.count_refusals(self.job_id, oldest.number)
-            has_only_invalid_updates = update_count == 0 and refusal_counts.get("values", 0) >= min_updates
-            has_waiting_replacements = oldest.has_waiting_replacements(ready_ids, get_time())
-            is_uploading = (
-                self._pool.has_advancing_upload(self.job_id, oldest.number, timeout_seconds)
-                and update_count < min_updates <= possible_count + max(oldest.progress.active_upload_count, 1)
-                and scheduler.outage is None
-                and sum(refusal_counts.values()) < min_updates
-            )
-        lagging_clients = (*readiness.catching_up, *readiness.stalled)
-        return JobActivity(
-            timeout_seconds=timeout_seconds,
-            latest_version=self.chain.latest_version,
-            completed_step_count=update_count + len(self._step_times),
-            lagging_clients=lagging_clients,
-            load_seconds=median([client.load_seconds or 0.0 for client in readiness.ready] or [0.0]),
-            has_finished_client=bool(finished_ids),
-            is_idle=len(readiness.ready) >= min_updates and not (lagging_clients or open_rounds),
-            is_uploading=is_uploading,
-            has_waiting_replacements=has_waiting_replacements,
-            has_only_invalid_updates=has_only_invalid_updates,
-            has_outage=scheduler.outage is not None,
-            is_evaluation=self.chain.descriptor.spec.kind == "evaluation",
-        )
-
     def withdraw_client(self, client_id: str) -> None:
         if client_id in self.member_ids or client_id in self.scheduler.invitations.clients:
             self.scheduler.invitations.withdraw_client(client_id)
@@ -194,7 +124,7 @@ class JobRunner:
             self.member_ids.discard(client_id)
             self.announce_change()
 
-    def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
+    def record_reports(self, reports: Sequence[ClientReport], *, is_replacement: bool = False) -> list[str]:
         """Return the clients that are invited and await that answer."""
         invitations = self.scheduler.invitations
         self.feedback.record_reports(reports, invitations.clients, self.chain.latest_version)
@@ -202,7 +132,7 @@ class JobRunner:
             # The readiness still lists the revoked clients, and the next cohort is selected from it.
             self.scheduler.refresh_plans(get_time(), is_forced=True)
             self.announce_change()
-        invited_ids = invitations.record_reports(reports, get_time())
+        invited_ids = invitations.record_reports(reports, get_time(), is_replacement=is_replacement)
         if returned_ids := self._uninvited_ids.intersection(invited_ids):
             self._uninvited_ids -= returned_ids
             self.member_ids |= returned_ids
@@ -261,7 +191,7 @@ class JobRunner:
         member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         self._uninvited_ids &= member_ids
         previous_ids, self.member_ids = self.member_ids, member_ids - self._uninvited_ids
-        self._check_new_members(self.member_ids - previous_ids)
+        self._allocator.withdraw_shared_members(self.job_id, self.member_ids - previous_ids)
         self.announce_change()
 
     def announce_change(self) -> None:
@@ -357,7 +287,6 @@ class JobRunner:
         scheduler, step_times = self.scheduler, dict[str, float]()
         failpoints.current_round.set(open_round.number)
         failpoints.step_times.set(step_times)
-        self._step_times = step_times
         version = await self._sealer.prepare_version(self.chain)
         if isinstance(version, SealFailed):
             open_round.handle_event(version, get_time())
@@ -368,7 +297,8 @@ class JobRunner:
                 [block_change.master, *block_change.list_permanent_blobs()]
             )
         summary = self._summarise_round(open_round, version, step_times)
-        change = scheduler.plan_next_cohort(get_time())
+        now = get_time()
+        change = scheduler.plan_next_cohort(now, lambda: self._allocator.choose_surplus(self.job_id, now))
         summaries = (*self._list_recent_summaries(), summary)
         timing = TimingHints(
             block_seconds=scheduler.estimator.median_block_seconds,
@@ -396,7 +326,6 @@ class JobRunner:
         await self._store.update_job(self.job_id, record_commit)
         self._last_step_seconds = compute_step_seconds(*open_round.attempt_times, step_times)
         self.chain.append_manifest(version.manifest_bytes)
-        self._step_times = {}
         self.feedback.discard_reports(open_round.number)
         self._load.close_round(open_round.number)
         if plan := open_round.plan:

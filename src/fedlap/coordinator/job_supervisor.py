@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
-from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence, Set
 from dataclasses import dataclass
 
-from fedlap.coordinator.allocator import ClientAllocator, JobDemand
+from fedlap.coordinator.allocation.allocator import ClientAllocator
+from fedlap.coordinator.allocation.job_share import HeldClient, JobDemand
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_runner import JobRunner
-from fedlap.coordinator.scheduling.client_registry import InvitedClient
 from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, start_queued_jobs
 from fedlap.coordinator.state.store import StateStore
@@ -24,7 +23,7 @@ from fedlap.runtime.tasks import run_task_per_key, run_until_first_exit
 MAX_ATTEMPTS = 3
 """A job pauses after this many errors without a new version."""
 _RETRY_SECONDS = 1.0
-_REBALANCE_SECONDS = 0.25
+_ALLOCATION_INTERVAL_SECONDS = 0.25
 _MAX_MESSAGE_LENGTH = 300
 
 logger = logging.getLogger(__name__)
@@ -84,7 +83,7 @@ class JobSupervisor:
         if start_queued_jobs(self._store.state) is not self._store.state:
             await self._store.update_state(lambda state: state)
         await run_until_first_exit(
-            self._rebalance_clients(),
+            self._update_allocation(),
             run_task_per_key(list_job_ids, self._supervise_job, self._store.changed),
         )
 
@@ -97,10 +96,10 @@ class JobSupervisor:
 
         await self._changed.wait_until(is_loaded, timeout_seconds)
 
-    async def _rebalance_clients(self) -> None:
+    async def _update_allocation(self) -> None:
         while True:
-            self.allocator.rebalance_clients(get_time())
-            await asyncio.sleep(_REBALANCE_SECONDS)
+            self.allocator.update_states(get_time())
+            await asyncio.sleep(_ALLOCATION_INTERVAL_SECONDS)
 
     async def _supervise_job(self, job_id: str) -> None:
         try:
@@ -119,7 +118,8 @@ class JobSupervisor:
             runner = self.runners[job_id] = self._create_runner(chain)
             self._interruptions.pop(job_id, None)
             if runner.is_running:
-                self.allocator.add_job(job_id, _ContainedJob(runner, self), get_time())
+                job, submitted_at = _ContainedJob(runner, self), runner.job.submitted_unix_seconds
+                self.allocator.add_job(chain.descriptor, submitted_at, job, get_time())
             self._changed.notify()
             await run_until_first_exit(self._run_rounds(runner), self._raise_interruption(job_id))
         except (OSError, LeadershipLostError):
@@ -134,7 +134,7 @@ class JobSupervisor:
         if runner.is_running:
             # A pause or a cancellation makes the runner's next transition fail.
             with contextlib.suppress(ConflictError):
-                await runner.run(functools.partial(self.allocator.withdraw_shared_members, runner.job_id))
+                await runner.run(self.allocator)
             self.allocator.remove_job(runner.job_id)
         await self._store.changed.wait_until(lambda: runner.job_id in self._store.state.list_running_ids())
 
@@ -167,32 +167,28 @@ class _ContainedJob:
     def __init__(self, runner: JobRunner, supervisor: JobSupervisor) -> None:
         self._runner = runner
         self._supervisor = supervisor
-        self._demand = runner.get_demand()
-
-    @property
-    def clients(self) -> Mapping[str, InvitedClient]:
-        return self._runner.scheduler.invitations.clients
+        invitations = runner.scheduler.invitations
+        self.has_client = invitations.has_client
+        self.find_load_progress_time = invitations.find_load_progress_time
 
     @property
     def member_ids(self) -> Set[str]:
         return self._runner.member_ids
 
     def get_demand(self) -> JobDemand:
-        with self._supervisor.contain_errors(self._runner.job_id):
-            self._demand = self._runner.get_demand()
-        return self._demand
+        return self._runner.scheduler.get_demand()
 
-    def record_reports(self, reports: Sequence[ClientReport]) -> list[str]:
+    def list_held_clients(self) -> list[HeldClient]:
+        clients = []
+        with self._supervisor.contain_errors(self._runner.job_id):
+            clients = self._runner.scheduler.invitations.list_held_clients()
+        return clients
+
+    def record_reports(self, reports: Sequence[ClientReport], *, is_replacement: bool = False) -> list[str]:
         invited_ids = []
         with self._supervisor.contain_errors(self._runner.job_id):
-            invited_ids = self._runner.record_reports(reports)
+            invited_ids = self._runner.record_reports(reports, is_replacement=is_replacement)
         return invited_ids
-
-    def set_standby_ids(self, client_ids: Set[str]) -> None:
-        self._runner.scheduler.invitations.standby_ids = client_ids
-
-    def announce_change(self) -> None:
-        self._runner.announce_change()
 
     def withdraw_client(self, client_id: str) -> None:
         with self._supervisor.contain_errors(self._runner.job_id):

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import math
+from collections import Counter
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from fedlap.aggregation.fleet.eligible_clients import count_eligible_clients, ex
 from fedlap.coordinator.aggregators.channel import AggregatorChannels
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
+from fedlap.coordinator.allocation.rules import AllocationState
 from fedlap.coordinator.clock import get_time, wait_for_clock_change
 from fedlap.coordinator.commit.sealer import Sealer
 from fedlap.coordinator.failure_timeouts import compute_failure_timeouts
@@ -201,11 +203,19 @@ class Leader:
             clients = count_eligible_clients(self.pool.get_fleet_sample(), eligibility)
             if cause := explain_no_eligible_client(eligibility, clients):
                 return [cause]
-        counts = self._supervisor.allocator.count_competing_clients(job.job_id)
-        return [
-            f"{format_count(count, 'eligible client serves', 'eligible clients serve')} job {job_id}"
+        fleet, allocator = self.pool.get_fleet_sample(), self._supervisor.allocator
+        counts = Counter(map(allocator.find_job_id, sorted(fleet.list_eligible_ids(eligibility))))
+        nouns = "eligible client serves", "eligible clients serve"
+        clauses = [
+            f"{format_count(fleet.present.weight * count, *nouns)} job {job_id}"
             for job_id, count in counts.items()
+            if job_id not in (None, job.job_id)
         ]
+        if clauses and allocator.get_state(job.job_id) is AllocationState.TIMED_OUT:
+            clauses.append(
+                "it has exceeded its commit_timeout_seconds, and gets clients again after a backoff"
+            )
+        return clauses
 
     def _is_masked(self, job_id: str) -> bool:
         runner = self._supervisor.runners.get(job_id)

@@ -64,9 +64,6 @@ class RoundProgress(Message, frozen=True):
     """How long the oldest complete upload has awaited its range check."""
     merged_ids: frozenset[str] = frozenset()
     """The clients whose update is only in the sums and takes no spool space, or is about to be."""
-    upload_idle_seconds: float | None = None
-    """Since an incomplete upload last gained a byte, also if its client is reconnecting. 0 while an upload
-    awaits its admission or its range check, and None if no upload is pending."""
 
 
 class JobProgress(Message, frozen=True):

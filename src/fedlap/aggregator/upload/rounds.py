@@ -99,9 +99,6 @@ class OpenRound:
         self._segments = create_segments(self.sum_count, self._scheme)
         self._discarded: list[SpooledUpload] = []
         self._selection: tuple[Collection[str], UploadSet] = ((), frozenset())
-        self._incomplete_bytes: dict[SpooledUpload, int] = {}
-        """The stored bytes of each incomplete upload at the latest get_progress."""
-        self._advanced_at = time.monotonic()
 
     @property
     def discarded_bytes(self) -> int:
@@ -115,7 +112,6 @@ class OpenRound:
         now = time.monotonic()
         arriving_count = len(self.transfers.keys() - self.contributions.keys())
         unchecked = {} if self.is_job_refused else self.unchecked
-        idle_seconds = self._measure_idle_seconds(now)
         return RoundProgress(
             round=self.number,
             new_client_ids=tuple(self.contributions)[cursor:],
@@ -125,20 +121,7 @@ class OpenRound:
             selection_size=self.selection_size,
             merged_ids=frozenset(self.merged_ids | self._merging_ids),
             check_delay_seconds=now - next(iter(unchecked.values()), now),
-            upload_idle_seconds=0.0 if waiting_count or unchecked else idle_seconds,
         )
-
-    def _measure_idle_seconds(self, now: float) -> float | None:
-        """Return the time since an incomplete upload last gained a byte, or None if there is none."""
-        sizes = {
-            upload: upload.received_bytes + sum(stop - start for start, stop in upload.held_ranges)
-            for upload in self.uploads.values()
-            if upload.contribution is None
-        }
-        if any(size > self._incomplete_bytes.get(upload, 0) for upload, size in sizes.items()):
-            self._advanced_at = now
-        self._incomplete_bytes = sizes
-        return now - self._advanced_at if sizes else None
 
     def start_upload(
         self, client_id: str, digest: str, size_bytes: int, require_capacity: Callable[[], None]

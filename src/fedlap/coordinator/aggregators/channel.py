@@ -237,7 +237,7 @@ class AggregatorChannels:
             if (runner := supervisor.runners.get(job_id)) and not runner.is_running:
                 with supervisor.contain_errors(job_id):
                     runner.record_reports(reports)
-        invited_ids = supervisor.allocator.route_reports(reply.job_reports, reply.first_contacts, now)
+        invited_ids = supervisor.allocator.route_reports(reply.job_reports, reply.first_contacts)
         # A snapshot includes the contacts, with their times.
         for contact in reply.contacts if reply.fleet_snapshot is None else ():
             sample.record_contact(contact, get_time())

@@ -259,13 +259,6 @@ class AggregatorPool:
             bool(self._unheard_ids) and round_number <= self._inherited_rounds.get(job_id, 0),
         )
 
-    def has_advancing_upload(self, job_id: str, round_number: int, timeout_seconds: float) -> bool:
-        return any(
-            entry.upload_idle_seconds is not None and entry.upload_idle_seconds <= timeout_seconds
-            for _, _, entry in self._list_rounds(job_id)
-            if entry.round == round_number
-        )
-
     def sample_load(self, job_id: str, load: AggregatorLoad, now: float) -> None:
         load.retain_aggregators(self.live.keys())
         for node_id, item, entry in self._list_rounds(job_id):

@@ -28,8 +28,8 @@ class InvitedClient:
     """When it last had fewer bytes to download than before, was ready and unassigned, or delivered."""
     invited_at: float
     token_id: str = ""
-    worked_at: float = -math.inf
-    """When it last reported downloaded bytes, a loaded model or a step. An absence does not reset it."""
+    load_progress_at: float = -math.inf
+    """When its first load last advanced or ended. An absence does not reset it."""
     failure_count: int = 0
     """Its recent invitations that ended without an update. Clients with fewer have priority."""
     load_seconds: float | None = None
@@ -51,14 +51,6 @@ class InvitedClient:
     """The share of the rounds that it can serve, from the first that a new invitation could fill."""
     restart_count: int = 0
     """The calls of restart_download that had an effect since its last delivery."""
-    reload_started_at: float | None = None
-    """When it reported that its model is no longer loaded, as after a restart. None outside a reload."""
-    has_reloaded: bool = False
-    """Since its last delivery. Only one reload counts, or a crash loop would extend its job's lease."""
-
-    @property
-    def load_started_at(self) -> float:
-        return self.invited_at if self.reload_started_at is None else self.reload_started_at
 
     def restart_download(self, report: CheckIn, max_growth_bytes: float) -> None:
         """Measure progress from `report` on, if the missing bytes have grown by over `max_growth_bytes`."""
@@ -75,17 +67,11 @@ class InvitedClient:
             # Its earlier reports did not include the versions that it missed.
             self.progress_at, self.min_missing_bytes = reported_at, math.inf
         if missing_bytes is not None and missing_bytes < self.min_missing_bytes:
-            if self.min_missing_bytes < math.inf:
-                self.worked_at = reported_at
+            if self.min_missing_bytes < math.inf and self.load_seconds is None:
+                self.load_progress_at = reported_at
             self.progress_at, self.min_missing_bytes = reported_at, missing_bytes
         if report.pending_bytes == 0 and self.load_seconds is None:
-            self.worked_at, self.load_seconds = reported_at, max(reported_at - self.invited_at, 0.0)
-        if report.pending_bytes is None and self.report.pending_bytes is not None and not self.has_reloaded:
-            self.reload_started_at, self.has_reloaded = reported_at, True
-        elif report.pending_bytes is not None and self.reload_started_at is not None:
-            self.worked_at, self.reload_started_at = reported_at, None
-        if report.pace not in (None, self.report.pace):
-            self.worked_at = reported_at
+            self.load_progress_at, self.load_seconds = reported_at, max(reported_at - self.invited_at, 0.0)
         self.report, self.reported_at = report, reported_at
         self.present_until = reported_at + report_timeout_seconds
         self.pace = report.pace or self.pace
@@ -95,7 +81,7 @@ class InvitedClient:
 
     def record_delivery(self, round_number: int, elapsed_seconds: float | None) -> None:
         """Take the fastest delivery as the pace of a client that reports none."""
-        self.has_delivered, self.restart_count, self.has_reloaded = True, 0, False
+        self.has_delivered, self.restart_count = True, 0
         if self.report.pace is None and elapsed_seconds is not None:
             seconds = min(elapsed_seconds, self.pace.train_seconds if self.pace else math.inf)
             self.pace = PaceReport(round_number, max(seconds, 1e-3))

@@ -7,6 +7,8 @@ from statistics import median
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.aggregation.fleet.hash_sample import ClientCounter
+from fedlap.coordinator.allocation.job_share import HeldClient
+from fedlap.coordinator.allocation.rules import ClientStatus
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
 from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient, get_task_end
 from fedlap.coordinator.scheduling.planner import (
@@ -87,8 +89,8 @@ class Invitations:
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
         self.clients: dict[str, InvitedClient] = {}
         self.withdrawn_ids: set[str] = set()
-        self.standby_ids: Set[str] = frozenset()
-        """They are invited even beyond the cohort, to replace clients that another job needs."""
+        self.surplus_ids: set[str] = set()
+        """Members that were released for another job. Only a lack of min_updates invites them again."""
         self.leaving: dict[str, InvitedClient] = {}
         """Members that were released while they were ready. They stay for their open round."""
         self.min_task_end: float | None = None
@@ -134,9 +136,12 @@ class Invitations:
         return compute_stall_timeout(self.period_seconds) if self.period_seconds else UNMEASURED_SECONDS
 
     @property
-    def max_load_seconds(self) -> float:
-        """The time after which a load is overdue although no client is ready."""
-        return _UNPROVEN_LOAD_FACTOR * self._load_seconds
+    def present_count(self) -> int:
+        return len(self.clients) - len(self.readiness.absent)
+
+    @property
+    def stalled_count(self) -> int:
+        return len(self.readiness.stalled)
 
     @property
     def report_interval_seconds(self) -> float:
@@ -155,6 +160,34 @@ class Invitations:
         reports = (client.report for client in self.clients.values())
         paying_reports = (item for item in reports if self._can_pay(item) and not item.is_credential_refused)
         return bool(self._exhausted.values) and len(list(paying_reports)) < self._job.min_updates
+
+    def has_client(self, client_id: str) -> bool:
+        return client_id in self.clients
+
+    def list_held_clients(self) -> list[HeldClient]:
+        """Return the present clients: the members before the others, and then by their contributions."""
+        readiness, first_round = self.readiness, self.latest_version + 1
+        rounds = range(first_round, min(first_round + self._job.open_round_count, self._job.spec.rounds) + 1)
+
+        def classify_ready_client(client: InvitedClient) -> ClientStatus:
+            is_proven = client.has_delivered and client.capacity > 0
+            is_proven = is_proven and can_afford(self._job, client.report, rounds)
+            return ClientStatus.PROVEN if is_proven else ClientStatus.READY
+
+        entries = [
+            *((client, classify_ready_client(client)) for client in readiness.ready),
+            *((client, ClientStatus.LOADING) for client in readiness.catching_up),
+            *((client, ClientStatus.STALLED) for client in readiness.stalled),
+        ]
+        entries.sort(
+            key=lambda item: (item[0].client_id not in self._member_ids, item[0].report.contributed_rounds)
+        )
+        return [HeldClient(client.client_id, client.report, status) for client, status in entries]
+
+    def find_load_progress_time(self, invited_before: float) -> float:
+        """Return when a first load last began, advanced or ended, among the clients invited before then."""
+        clients = (client for client in self.clients.values() if client.invited_at < invited_before)
+        return max((max(item.invited_at, item.load_progress_at) for item in clients), default=-math.inf)
 
     def list_refused_ids(self) -> set[str]:
         """Return the invited clients whose credential the key holders refuse."""
@@ -188,8 +221,13 @@ class Invitations:
         loading_ids = {client.client_id for client in self.readiness.catching_up}
         return self.supply.describe_shortage(sum(map(self.supply.is_unmeasured, loading_ids)))
 
-    def record_reports(self, reports: Sequence[ClientReport], now: float) -> list[str]:
-        """Return the invited clients among those whose aggregator did not know of an invitation."""
+    def record_reports(
+        self, reports: Sequence[ClientReport], now: float, *, is_replacement: bool = False
+    ) -> list[str]:
+        """Return the invited clients among those whose aggregator did not know of an invitation.
+
+        A replacement is invited without a vacancy, because another job needs one of the invited clients.
+        """
         timeout_seconds = self.report_interval_seconds + self.stall_timeout_seconds / 2
         invited_ids = []
         for report in reports:
@@ -220,7 +258,9 @@ class Invitations:
                 self.withdraw_client(client_id)
                 continue
             self.withdrawn_ids.discard(client_id)
-            if client is None and (report.is_inherited or self._try_invite_client(report, now)):
+            if client is None and (
+                report.is_inherited or self._try_invite_client(report, now, is_replacement)
+            ):
                 client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now, now)
                 client.was_assigned = client_id in self._member_ids
                 client.failure_count = self._count_failures(report)
@@ -351,6 +391,7 @@ class Invitations:
         self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
         self._oldest_member_ids = {client_id for cohort in job.cohorts[:1] for client_id in cohort.client_ids}
         self.withdrawn_ids &= self._member_ids
+        self.surplus_ids &= self._member_ids
         self.supply.record_cohorts(job.cohorts)
         for client_id in self._member_ids & self.clients.keys():
             self.clients[client_id].was_assigned = True
@@ -368,7 +409,6 @@ class Invitations:
         stalled_ids = {client.client_id for client in self.readiness.stalled} - delivered_ids
         if len(self.readiness.ready) >= self.cohort_size:
             released_ids = (*released_ids, *stalled_ids)
-        released_ids = [key for key in released_ids if key not in self.standby_ids]
         self._excluded_until |= dict.fromkeys(
             stalled_ids.intersection(released_ids), version + _EXCLUSION_ROUNDS
         )
@@ -405,7 +445,7 @@ class Invitations:
 
         Only a few are excluded per load time, because all may be slow, and more would share their bandwidth.
         """
-        load_seconds = self._load_seconds if self.readiness.ready else self.max_load_seconds
+        load_seconds = self._load_seconds * (1 if self.readiness.ready else _UNPROVEN_LOAD_FACTOR)
         ages = [age for client in loading if (age := now - client.invited_at) > load_seconds]
         excluded_count = math.ceil(math.sqrt(self.cohort_size) / 2 * median(ages or [0.0]) / load_seconds)
         return sorted(loading, key=lambda client: client.invited_at)[min(excluded_count, len(ages)) :]
@@ -419,15 +459,17 @@ class Invitations:
         has_failed = report.client_id in self._excluded_until or report.check_in.is_credential_refused
         return max(self._invitation_counts[report.client_id], has_failed)
 
-    def _try_invite_client(self, report: ClientReport, now: float) -> bool:
+    def _try_invite_client(self, report: ClientReport, now: float, is_replacement: bool) -> bool:
         # A round that lacks clients takes even one whose budget ends with it.
         is_short = self._paying_count < self._job.min_updates
         round_count = 1 if is_short else self._job.open_round_count + 1
         last_round = min(self.latest_version + round_count, self._job.spec.rounds)
         if not can_afford(self._job, report.check_in, range(self.latest_version + 1, last_round + 1)):
             return False
-        if report.client_id in self.standby_ids:
-            return True
+        if report.client_id in self.surplus_ids and report.is_invited and not is_short:
+            return False
+        if is_replacement:
+            return report.client_id not in self._excluded_until
         # Clients that have failed more often keep no other out, however quickly they ask again.
         failure_count = self._count_failures(report)
         required_count = count_required_clients(self.cohort_size)

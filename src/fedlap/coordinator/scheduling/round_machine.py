@@ -211,19 +211,6 @@ class RoundMachine:
 
         return sorted(filter(is_replaceable, self.client_ids), key=lambda key: key in clients.active_ids)
 
-    def has_waiting_replacements(self, ready_ids: Set[str], now: float) -> bool:
-        """Return whether `ready_ids` would reach min_updates, but the first members have not timed out.
-
-        Without any update all steps may be slow, and a replacement would only start one again.
-        """
-        possible_count = len(ready_ids | self.progress.delivered_ids)
-        return (
-            self._outage is None
-            and now <= self._timeouts.get_first_expiry_time(self._oldest_since, self._period_seconds)
-            and 0 < self._count_updates() < self._job.min_updates <= possible_count
-            and not ready_ids <= set(self.client_ids)
-        )
-
     def count_missing_members(self, now: float) -> int:
         """Return how many further members it needs for min_updates, with a margin for their dropouts."""
         required_count = math.ceil(MAX_SELECTION_FACTOR * self._job.min_updates)

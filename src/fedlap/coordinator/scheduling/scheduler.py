@@ -5,16 +5,17 @@ never an update.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
 from statistics import median
 from typing import Literal, NamedTuple
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.coordinator.allocation.job_share import JobDemand
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.budget_reserve import BudgetReserve
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
-from fedlap.coordinator.scheduling.forecast import USEFUL_FIT, Forecast, RoundSpan
+from fedlap.coordinator.scheduling.forecast import MIN_FIT, USEFUL_FIT, Forecast, RoundSpan
 from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_min_cohort_size, plan_round
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
@@ -111,6 +112,16 @@ class Scheduler:
                 message += f"; {shortage}"
         return Reason(code, f"{message}; {BUDGET_REMEDY}" if invitations.lacks_privacy_budget else message)
 
+    def get_demand(self) -> JobDemand:
+        invitations = self.invitations
+        return JobDemand(
+            cohort_size=invitations.cohort_size,
+            present_count=invitations.present_count,
+            stalled_count=invitations.stalled_count,
+            period_seconds=invitations.period_seconds or 0.0,
+            has_outage=self.outage is not None,
+        )
+
     def decide_action(self, now: float) -> Literal["wait", "announce", "seal"] | CohortChange:
         """A seal ends with `apply_record`, or with a SealFailed event for the oldest open round."""
         if not self.open_rounds:
@@ -181,8 +192,11 @@ class Scheduler:
             self._lacks_members = len(member_ids) < self.descriptor.min_updates
         return has_changed
 
-    def plan_next_cohort(self, now: float) -> CohortChange:
-        """Return the cohort of the round that the commit of the oldest open round opens, if there is one."""
+    def plan_next_cohort(self, now: float, choose_surplus: Callable[[], Set[str]] = set) -> CohortChange:
+        """Return the cohort of the round that the commit of the oldest open round opens, if there is one.
+
+        `choose_surplus` returns the clients that other jobs should get.
+        """
         job, newest = self.descriptor, self.open_rounds[-1]
         if newest.number == job.spec.rounds:
             return CohortChange()
@@ -197,6 +211,16 @@ class Scheduler:
         allowed_ids = set(
             self._create_reserve(newest.number + 1).filter_ids(ready | dict.fromkeys(previous_ids))
         )
+        # The allocator knows neither the budget reserve nor the clients' fit for this round.
+        surplus_ids, rounds = set(choose_surplus()), (newest.number, newest.number + 1)
+        useful_ids = {
+            key
+            for key in (allowed_ids & ready.keys() if surplus_ids else ())
+            if fits.get(key, 1.0) >= MIN_FIT and can_afford(job, ready[key].report, rounds)
+        }
+        surplus_ids -= set(sorted(surplus_ids & useful_ids)[max(len(useful_ids) - job.min_updates, 0) :])
+        allowed_ids -= surplus_ids
+        invitations.surplus_ids |= surplus_ids
         client_ids, released_ids = select_cohort(
             job,
             [client for key, client in ready.items() if key in allowed_ids],
@@ -206,7 +230,7 @@ class Scheduler:
             invitations.cohort_size,
             supply,
         )
-        released_ids |= ready.keys() - allowed_ids
+        released_ids |= (ready.keys() - allowed_ids) | surplus_ids
         client_ids = client_ids or newest.client_ids
         if newest.number + 1 == job.spec.rounds:
             released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)

@@ -1,0 +1,1 @@
+"""Which job each client serves. The coordinator's README states the rules, under "Scarce clients"."""
