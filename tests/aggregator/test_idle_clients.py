@@ -10,6 +10,7 @@ from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobSpec
 
 COMMON, RARE = (CheckIn(attributes={"locale": locale}) for locale in ("en-US", "is-IS"))
+AGGREGATOR_COUNT = 6
 SPEC = JobSpec(rounds=1, clients_per_round=100)
 RARE_SPEC = JobSpec(rounds=1, clients_per_round=100, eligibility={"locale": "is-IS"})
 
@@ -20,7 +21,7 @@ class Fleet:
     def __init__(self, client_count):
         random.seed(1)
         self.idle_clients = IdleClients()
-        self.idle_clients.set_demand({"job": (SPEC, 5.0)})
+        self.idle_clients.set_demand({"job": (SPEC, 5.0)}, AGGREGATOR_COUNT)
         self._due_times = [(60 * index / client_count, index) for index in range(client_count)]
 
     def run_until(self, end_time):
@@ -34,7 +35,7 @@ class Fleet:
         return indices
 
 
-@pytest.mark.parametrize(("client_count", "max_rate"), [(1000, 7), (30_000, 31), (150_000, 31)])
+@pytest.mark.parametrize(("client_count", "max_rate"), [(1000, 10), (30_000, 90), (150_000, 90)])
 def test_rate_does_not_grow_with_the_fleet(client_count, max_rate):
     fleet = Fleet(client_count)
     fleet.run_until(1000)
@@ -53,30 +54,30 @@ def test_new_job_in_a_large_fleet_meets_a_cohort_within_seconds():
     assert len(set(fleet.run_until(1005))) >= SPEC.clients_per_round
 
 
+@pytest.mark.parametrize(("fleet_size", "eligible_share"), [(200_000, 0.2), (20_000, 1.0)])
+def test_a_second_job_meets_a_cohort_of_2200_within_25_seconds(fleet_size, eligible_share):
+    fleet = Fleet(fleet_size // AGGREGATOR_COUNT)
+    fleet.run_until(1500)
+    assert len(set(fleet.run_until(1525))) * AGGREGATOR_COUNT * eligible_share >= 2200
+
+
 def test_job_with_few_eligible_clients_gets_its_demand():
     fleet = Fleet(30_000)
     fleet.run_until(1000)
-    fleet.idle_clients.set_demand({"job": (SPEC, 5.0), "rare": (RARE_SPEC, 2.0)})
+    fleet.idle_clients.set_demand({"job": (SPEC, 5.0), "rare": (RARE_SPEC, 2.0)}, AGGREGATOR_COUNT)
     fleet.run_until(2200)
     indices = fleet.run_until(2400)
-    assert len({index for index in indices if index % 100 == 0}) == 300 and len(indices) < 200 * 34
+    assert len({index for index in indices if index % 100 == 0}) == 300 and len(indices) < 200 * 92
 
 
 def test_leader_hears_of_a_storm_only_as_far_as_each_job_needs():
     idle_clients = IdleClients()
-    idle_clients.set_demand({"rare": (RARE_SPEC, 5.0)})
+    idle_clients.set_demand({"rare": (RARE_SPEC, 5.0)}, AGGREGATOR_COUNT)
     assert not idle_clients.take_report_token(COMMON, 0.0)
-    idle_clients.set_demand({"job": (SPEC, 5.0), "rare": (RARE_SPEC, 5.0)})
+    idle_clients.set_demand({"job": (SPEC, 5.0), "rare": (RARE_SPEC, 5.0)}, AGGREGATOR_COUNT)
     reported = [
         index
         for index in range(60_000)
         if idle_clients.take_report_token(COMMON if index % 100 else RARE, index / 1000)
     ]
     assert set(reported) >= set(range(0, 60_000, 100)) and len(reported) <= 600 + 1600
-
-
-def test_a_client_that_cannot_read_a_job_s_format_takes_none_of_its_report_tokens():
-    idle_clients = IdleClients()
-    idle_clients.set_demand({"job": (SPEC, 5.0)}, {"job": 6})
-    assert not idle_clients.take_report_token(CheckIn(max_job_format=5), 0.0)
-    assert idle_clients.take_report_token(CheckIn(max_job_format=6), 0.0)

@@ -15,19 +15,21 @@ from fedlap.protocol.job import JobSpec
 
 # Check-ins per second, class and aggregator. Each costs a TLS handshake.
 _MIN_JOB_RATE, _MAX_JOB_RATE = 1.0, 200.0
-# The next job finds its first clients among these check-ins. Clients that wait cannot be recalled.
-_RESERVE_RATE = 25.0
-_RESERVE_RATE_WITHOUT_JOBS = 100.0
+# Check-ins per second of all aggregators together, among which the next job finds its first clients.
+# Clients that wait cannot be recalled, so this rate sets the time until that job's first round.
+_RESERVE_RATE = 500.0
+# Per aggregator. The highest applies while no job runs.
+_MIN_RESERVE_RATE, _MAX_RESERVE_RATE = 25.0, 100.0
 # While a job runs, a small fleet needs only a part of _RESERVE_RATE.
 _MIN_RESERVE_RANGE_SECONDS = (5.0, 15.0)
-_MIN_ELIGIBLE_RESERVE_RANGE_SECONDS = (300.0, 900.0)
+_MIN_ELIGIBLE_RESERVE_RANGE_SECONDS = (100.0, 300.0)
 # A job's reports are limited to this multiple of its demand, after a burst of this many cohorts.
 _REPORT_FACTOR = 4
 
 
 class _JobQueue:
-    def __init__(self, spec: JobSpec, job_format: int) -> None:
-        self.spec, self.job_format = spec, job_format
+    def __init__(self, spec: JobSpec) -> None:
+        self.spec = spec
         self.check_ins_per_second = 0.0
         # Clients without a contribution are preferred, so they must not queue behind the others.
         self.schedules: dict[bool, RetrySchedule] = collections.defaultdict(RetrySchedule)
@@ -45,21 +47,20 @@ class _JobQueue:
 class IdleClients:
     def __init__(self) -> None:
         self._queues: dict[str, _JobQueue] = {}
-        self._reserve = RetrySchedule()
+        self._reserve, self._reserve_rate = RetrySchedule(), _MAX_RESERVE_RATE
 
-    def set_demand(
-        self, demand: Mapping[str, tuple[JobSpec, float]], job_formats: Mapping[str, int] | None = None
-    ) -> None:
+    def set_demand(self, demand: Mapping[str, tuple[JobSpec, float]], aggregator_count: int) -> None:
         """`demand` has the check-ins per second of eligible clients that each running job needs."""
         self._queues = {
-            job_id: self._queues.get(job_id) or _JobQueue(spec, (job_formats or {}).get(job_id, 0))
-            for job_id, (spec, _) in demand.items()
+            job_id: self._queues.get(job_id) or _JobQueue(spec) for job_id, (spec, _) in demand.items()
         }
         for job_id, queue in self._queues.items():
             queue.check_ins_per_second = min(max(demand[job_id][1], _MIN_JOB_RATE), _MAX_JOB_RATE)
+        rate = _RESERVE_RATE / max(aggregator_count, 1) if demand else math.inf
+        self._reserve_rate = min(max(rate, _MIN_RESERVE_RATE), _MAX_RESERVE_RATE)
 
     def count_waiting_clients(self, now: float) -> int:
-        return self._reserve.count_waiting_clients(self._get_reserve_rate(), now) + sum(
+        return self._reserve.count_waiting_clients(self._reserve_rate, now) + sum(
             schedule.count_waiting_clients(queue.check_ins_per_second, now)
             for queue in self._queues.values()
             for schedule in queue.schedules.values()
@@ -79,7 +80,7 @@ class IdleClients:
             options.append((queue.schedules[is_used], queue.check_ins_per_second, 0.0))
         min_range = _MIN_ELIGIBLE_RESERVE_RANGE_SECONDS if options else _MIN_RESERVE_RANGE_SECONDS
         options.append(
-            (self._reserve, self._get_reserve_rate(), random.uniform(*min_range) if self._queues else 0.0)
+            (self._reserve, self._reserve_rate, random.uniform(*min_range) if self._queues else 0.0)
         )
         for schedule, rate, min_seconds in options:
             # Clients that wait beyond their slots arrive at a lower rate, and must not be presumed gone.
@@ -89,13 +90,9 @@ class IdleClients:
         )
         return max(schedule.take_slot(rate, now, client_id), min_seconds)
 
-    def _get_reserve_rate(self) -> float:
-        return _RESERVE_RATE if self._queues else _RESERVE_RATE_WITHOUT_JOBS
-
     def _select_queues(self, check_in: CheckIn) -> dict[str, _JobQueue]:
         return {
             job_id: queue
             for job_id, queue in self._queues.items()
-            if queue.job_format <= check_in.max_job_format
-            and is_eligible(queue.spec.eligibility, check_in.attributes)
+            if is_eligible(queue.spec.eligibility, check_in.attributes)
         }

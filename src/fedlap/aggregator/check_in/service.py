@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import math
 import random
 import time
 
@@ -132,9 +131,7 @@ class CheckInService:
         reply = await self.answer_check_in(identity.subject, identity.token_id, request)
         will_return = request.is_available or request.is_job_declined
         retry_seconds = reply.retry_after_seconds if will_return else None
-        contact = ClientContact(identity.subject, identity.token_id, retry_seconds)
-        is_outdated = not header.is_probe and self._is_client_outdated(request)
-        self._record_contact(replace(contact, rejection="format") if is_outdated else contact)
+        self._record_contact(ClientContact(identity.subject, identity.token_id, retry_seconds))
         if reply.job is not None and (view := self._state.view) and view.cdn:
             reply = replace(reply, cdn=create_cdn_access(view.cdn, authorised_unix_seconds))
         job_ids = filter(None, (request.job_id, *request.other_job_rounds))
@@ -187,7 +184,7 @@ class CheckInService:
                 for job_id, replies in self.invitations.jobs.items()
                 if replies.job.state == "running"
             },
-            {job_id: replies.descriptor.format_version for job_id, replies in self.invitations.jobs.items()},
+            self._state.aggregator_count,
         )
         self._exchanged_at = now = time.monotonic()
         self._batch_count += 1
@@ -205,11 +202,6 @@ class CheckInService:
             return False
         is_unadopted = job_id in self.invitations.unadopted_job_ids and self._state.get_catalog(job_id)
         return self._state.is_job_loading(job_id) or bool(is_unadopted)
-
-    def _is_client_outdated(self, request: CheckIn) -> bool:
-        """Return whether jobs are running, and each has a format above the request's max_job_format."""
-        jobs = [item.descriptor for item in self.invitations.jobs.values() if item.job.state == "running"]
-        return min((job.format_version for job in jobs), default=-math.inf) > request.max_job_format
 
     def _record_contact(self, contact: ClientContact) -> None:
         if self.fleet_sample.record_contact(contact, time.monotonic()):
@@ -259,11 +251,7 @@ class CheckInService:
         now = time.monotonic()
         replies = self.invitations.find_job(client_id)
         # A member may return with other attributes or software before the leader has withdrawn it.
-        if (
-            replies
-            and replies.descriptor.format_version <= request.max_job_format
-            and is_eligible(replies.descriptor.spec.eligibility, request.attributes)
-        ):
+        if replies and is_eligible(replies.descriptor.spec.eligibility, request.attributes):
             if not self._has_leader():
                 raise UnavailableError("this aggregator has no contact with a leader", _RETRY_AFTER_SECONDS)
             return replies.create_invitation(client_id, replies.normalise_check_in(request), now)
