@@ -76,7 +76,7 @@ paths:
         schema: {type: string}
     put:
       operationId: sendUpdate
-      summary: Send a range of the masked or plain update whose tree hash is `digest`
+      summary: Send a range of the update whose tree hash is `digest`
       parameters:
         - name: Upload-Length
           in: header
@@ -378,9 +378,9 @@ components:
           type: object
           propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}
           additionalProperties: {type: string, maxLength: 64, pattern: '^[^\x00-\x1f\x7f-\x9f]+(?!\n)$'}
-          maxProperties: 16
+          maxProperties: 32
           default: {}
-          description: Facts about the device, never derived from its chats. `release` is the client's version.
+          description: Facts about the device, never derived from its chats. They include `release` and the capabilities.
         task_end_seconds:
           anyOf:
           - {type: number, minimum: 0, maximum: 10000000.0}
@@ -400,9 +400,8 @@ components:
           maxProperties: 32
           default: {}
           description: contributed_rounds of other jobs than job_id.
-        format_version: {type: integer, description: '5. A request with another format, or none, is never invited.'}
-        max_job_format: {type: integer, default: 5, description: The client is not invited to a job with a higher
-            format_version. A request without it has 5.}
+        format_version: {type: integer, description: '7. A request with another format, or none, is never invited.'}
+        max_job_format: {type: integer, default: 7, description: Ignored.}
       required: []
     JobRefusal:
       description: Why the client cannot take part in CheckIn.job_id.
@@ -684,7 +683,7 @@ components:
       type: object
       properties:
         format_version:
-          enum: [1, 2, 3, 4, 5, 6]
+          enum: [1, 2, 3, 4, 5, 6, 7]
           default: 1
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
         spec: {$ref: '#/components/schemas/JobSpec'}
@@ -821,8 +820,6 @@ components:
           - {type: number, exclusiveMinimum: 0, maximum: 10}
           - {type: 'null'}
           default: null
-        range_check:
-          enum: [full, sampled]
         eligibility:
           type: object
           propertyNames: {maxLength: 32, pattern: '^[A-Za-z][A-Za-z0-9_-]*(?!\n)$'}
@@ -840,7 +837,7 @@ components:
             - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
             - {type: boolean}
             - {$ref: '#/components/schemas/AttributeRange'}
-          maxProperties: 16
+          maxProperties: 32
           default: {}
         priority: {type: number, minimum: 0.01, maximum: 100.0, default: 1.0}
         commit_timeout_seconds:
@@ -999,6 +996,8 @@ components:
             on a client''s loss difference in a "total" evaluation, in nats.'}
         operator_holds_keys: {type: boolean, default: false, description: Neither the masks nor the noise then protect
             against the operator.}
+        sample_key_fingerprint: {type: string, maxLength: 64, default: '', description: An aggregator with another
+            sample_key refuses the job. Clients ignore it.}
       required: [envelope_key, ring_bits, scale, max_level, clip_level, min_stripes, max_stripes, max_stripe_updates,
         min_sum_size, noise_multiplier, rate_factor]
     EnvelopeKey:
@@ -1433,7 +1432,6 @@ components:
           items:
             enum: [max_length, periods]
           default: []
-          description: The fields of `spec` that an evaluation takes from its candidate. A repetition may differ in them.
         job_id: {type: string, maxLength: 64, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]*(?!\n)$'}
       required: [spec]
     ImportedModel:
@@ -1479,7 +1477,7 @@ components:
             - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
             - {type: boolean}
             - {$ref: '#/components/schemas/AttributeRange'}
-          maxProperties: 16
+          maxProperties: 32
           default: {}
         by:
           anyOf:
@@ -1507,7 +1505,7 @@ components:
             - {type: number, minimum: -1000000000000000.0, maximum: 1000000000000000.0}
             - {type: boolean}
             - {$ref: '#/components/schemas/AttributeRange'}
-          maxProperties: 16
+          maxProperties: 32
           default: {}
         account:
           anyOf:
@@ -1646,11 +1644,6 @@ components:
         costs:
           $ref: '#/components/schemas/FleetCosts'
           default: {}
-        full_check:
-          anyOf:
-          - {$ref: '#/components/schemas/PolicyReply'}
-          - {type: 'null'}
-          default: null
       required: [policy, identity_keys]
     PrivacyPolicy:
       description: The weakest job that clients and key holders accept. An unknown term is an error.

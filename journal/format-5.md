@@ -22,7 +22,7 @@ The commitment is in the header, the envelope binds the header, and the tags dep
 | Tags before the words, so that there is one cut | Either offsets depend on the job's noise, or every update without noise gets 4,096 zeros. Not built |
 | **Two levels: leaves cut at 856, at 4,096 before the end, and every 128 KiB** | The cuts depend only on the size, so plain updates use the same function. Leaves align with the ranges of parallel uploads |
 
-CPU ms per update with noise, in `SpooledUpload` and `Segment` without TLS ([script](experiments/format/masked_ingest.py)). One core of a busy machine, three alternating runs, each a median of five.
+CPU ms per update with noise, in `SpooledUpload` and `Segment` without TLS (`journal/experiments/format/masked_ingest.py` in 5ec8c67f). One core of a busy machine, three alternating runs, each a median of five.
 
 | | 0.4.0 | Format 5 |
 |---|---|---|

@@ -23,7 +23,7 @@ about 12 ms for the emulated links and 25 ms of the event loop, most of which do
 - [aggregator-fold.md](aggregator-fold.md) found that folding on arrival loses clearly. That holds for plain updates, whose sums are 800 MB. Masked sums are 80 MB, and
   their kernel adds one update per pass anyway.
 
-[receive_path.py](experiments/aggregator/receive_path.py) runs only the receive path, with 32 uploads of 51 MB over TLS. CPU ms per update in three alternating runs on the
+`journal/experiments/aggregator/receive_path.py` in 5ec8c67f runs only the receive path, with 32 uploads of 51 MB over TLS. CPU ms per update in three alternating runs on the
 same busy host, which resolve no difference below about 10 ms:
 
 | Variant | ms | Outcome |

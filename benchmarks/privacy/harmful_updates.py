@@ -9,30 +9,18 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from benchmarks.privacy.parties import (
-    Parties,
-    encode_unchecked_words,
-    open_content,
-    plan_masking,
-    run_range_check,
-)
-from fedlap.aggregation.masking.masked_format import (
-    BLINDING_WORD_COUNT,
-    FIRST_VALUE_SUM,
-    FIRST_VALUE_WORD,
-    MEAN_SAMPLES_PER_SUM,
-    MaskedHeader,
-)
-from fedlap.aggregation.masking.range_check import compute_max_sum_rms
+from benchmarks.privacy.parties import Parties, plan_masking
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM, MaskedHeader
 from fedlap.codec.stripes import get_block_values
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout
+from fedlap.protocol.privacy import FULL_NORM_FACTOR
 
 CLIENT_COUNT, ROUND_COUNT, STEP_COUNT, BATCH_SIZE, LEARNING_RATE, SEEDS = 99, 40, 20, 8, 3e-3, (1, 2, 3)
 SHAPES = ((17, 64), (65, 16))  # The last row of each is the bias.
-# A harmful masked update's RMS, over that at which the range check refuses about half.
-RMS_FACTORS = (0.65, 0.8, 0.9, 1.0, 1.3)
+# A harmful update's RMS, over the limit of an honest one.
+RMS_FACTORS = (0.9, 1.0, 1.3)
 SCHEMES = {
     "no noise": {},
     "epsilon 8": {"privacy_epsilon": 8, "fleet_size": 10 * CLIENT_COUNT},
@@ -66,19 +54,11 @@ def train_clients(blocks, block, generator):
 
 
 def encode_harmful_update(parties, number, direction, rms_factor, generator):
-    job, masking = parties.job, parties.job.masking
-    direction = direction / np.sqrt(np.mean(direction**2))
-    payload = parties.encode_update(number, 0 * direction, generator)
+    job, direction = parties.job, direction / np.sqrt(np.mean(direction**2))
+    payload = parties.encode_update(number, 0 * direction, generator, FULL_NORM_FACTOR)
     values = get_block_values(job, job.get_block(number)).arrange_for_upload(direction, job.stripe_count)
-    # Without blinding, its allowance goes to the values.
-    rms_limit = compute_max_sum_rms(masking) / math.sqrt(MEAN_SAMPLES_PER_SUM)
-    levels = np.rint(values * rms_factor * rms_limit).astype(np.int64)
-    return replace_words(parties, payload, np.concatenate((np.zeros(FIRST_VALUE_WORD, np.int64), levels)))
-
-
-def replace_words(parties, payload, words):
-    header, public_key = MaskedHeader.parse(payload), parties.job.masking.envelope_key.public_key
-    return encode_unchecked_words(header, open_content(payload), words, public_key)
+    levels = np.trunc(values * rms_factor * job.masking.clip_level).astype(np.int64)
+    return parties.replace_words(payload, np.concatenate((np.zeros(FIRST_VALUE_SUM, np.int64), levels)))
 
 
 def create_payload(parties, number, delta, attack, rms_factor, generator):
@@ -87,9 +67,9 @@ def create_payload(parties, number, delta, attack, rms_factor, generator):
         return encode_harmful_update(parties, number, direction, rms_factor, generator)
     payload = parties.encode_update(number, delta, generator)
     if attack == "random bytes":
-        words = generator.integers(0, 2**32, BLINDING_WORD_COUNT + MaskedHeader.parse(payload).sum_count)
-        words[BLINDING_WORD_COUNT:][:FIRST_VALUE_SUM] = 0
-        return replace_words(parties, payload, words)
+        words = generator.integers(0, 2**32, MaskedHeader.parse(payload).sum_count)
+        words[:FIRST_VALUE_SUM] = 0
+        return parties.replace_words(payload, words)
     return payload
 
 
@@ -98,8 +78,7 @@ def is_accepted(parties, number, payload, generator):
         parties.validate_update(number, payload)
     except InvalidUpdateError:
         return False
-    query, mask_sample = run_range_check(payload, generator)
-    return mask_sample.is_in_range(query, parties.job.masking)
+    return parties.has_valid_proof(payload, generator)
 
 
 def run_job(scheme, attack, harmful_count, rms_factor, seed):

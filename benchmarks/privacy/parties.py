@@ -1,36 +1,27 @@
 """One job's clients, aggregator and key holders without I/O, on the shipped planner and arithmetic."""
 
-import dataclasses
-
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec.structs import replace
 
-from fedlap.aggregation.evaluation.evaluation_sets import list_set_digests
 from fedlap.aggregation.masking.envelope import (
     certify_envelope_key,
     load_private_key,
     open_envelope,
-    seal_envelope,
 )
-from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import (
-    BLINDING_WORD_COUNT,
     HEADER_SIZE_BYTES,
     PREFIX_SIZE_BYTES,
-    TAG_TABLE_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.aggregation.masking.range_candidates import compute_candidate_sums, compute_tag_table
-from fedlap.aggregation.masking.range_check import RangeSampler, sample_mask
+from fedlap.aggregation.masking.norm_check import MaskSketcher, UpdateSketcher
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregation.sizing.planning import add_masking
-from fedlap.codec.ring import get_word_dtype, pack_words
 from fedlap.key_holder.mask_sums import Mask, add_masks
 from fedlap.protocol.privacy import DEMO_POLICY, FULL_NORM_FACTOR
+from tests.support.forgery import encode_unchecked_words
 
 _DIGEST = "0" * 64
 _PRIVATE_KEY = "42" * 32
@@ -50,30 +41,6 @@ def open_mask_seed(payload):
     return bytes.fromhex(open_content(payload).mask_seed)
 
 
-def encode_unchecked_words(header, content, words, public_key, descriptor_digest=_DIGEST, set_index=0):
-    """Return a well-formed update whose unmasked words are `words`, as a harmful client can."""
-    seed, dtype = bytes.fromhex(content.mask_seed), get_word_dtype(header.ring_bits)
-    masks = generate_words(seed, 0, BLINDING_WORD_COUNT + header.sum_count, dtype)
-    masked_words = masks + words.astype(dtype)
-    packed, tag_table = pack_words(masked_words, header.ring_bits), b""
-    set_digest = list_set_digests(masked_words[BLINDING_WORD_COUNT:], header.ring_bits)[set_index]
-    content = replace(content, set_digest=set_digest)
-    if header.commitment:
-        commitment = hash_update(bytes(PREFIX_SIZE_BYTES) + packed + bytes(TAG_TABLE_SIZE_BYTES)).commitment
-        header = dataclasses.replace(header, commitment=commitment)
-        tag_table = compute_tag_table(seed, compute_candidate_sums(header, packed, masks)[0])
-    envelope = seal_envelope(content, public_key, descriptor_digest, header.encode())
-    return header.encode() + envelope + packed + tag_table
-
-
-def run_range_check(payload, generator):
-    """Return the aggregator's query, and the key holders' sample of the mask."""
-    sampler = RangeSampler(generator.bytes(32))
-    sampler.feed(payload)
-    query = sampler.create_query(_DIGEST)
-    return query, sample_mask(MaskedHeader.parse(payload), query.seed, open_content(payload), 0)
-
-
 class Parties:
     def __init__(self, job):
         self.job, self.scheme = job, MaskedScheme(job, _DIGEST)
@@ -91,8 +58,18 @@ class Parties:
         encoder = self.scheme.create_encoder(metadata, generator.bytes(32))
         return encoder.encode_update(np.asarray(delta, np.float32))
 
+    def replace_words(self, payload, words):
+        """Return an update like `payload` whose unmasked words are `words`, as a harmful client can."""
+        header, content = MaskedHeader.parse(payload), open_content(payload)
+        return encode_unchecked_words(self.job.masking, _DIGEST, header, content, words)
+
+    def has_valid_proof(self, payload, generator):
+        (sketcher := UpdateSketcher(self.job.masking, generator.bytes(32))).feed(payload)
+        verifier = MaskSketcher(self.job.masking, sketcher.hint, open_content(payload), 0).create_verifier()
+        return verifier.is_valid(sketcher.create_query(_DIGEST))
+
     def validate_update(self, round_number, payload):
-        """Return the contribution, or raise InvalidUpdateError. This omits the range check."""
+        """Return the contribution, or raise InvalidUpdateError. This omits the norm check."""
         terms = UpdateTerms(round=round_number, base_digest=_DIGEST)
         validator = self.scheme.create_validator(terms, len(payload))
         validator.feed(payload)

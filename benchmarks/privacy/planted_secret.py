@@ -8,7 +8,6 @@ that those clients would send if they held the candidate, which is the best one 
 """
 
 import argparse
-import functools
 import itertools
 import math
 import os
@@ -18,26 +17,14 @@ from statistics import NormalDist
 
 import numpy as np
 
-from benchmarks.privacy.parties import Parties, open_mask_seed, plan_masking, run_range_check
+from benchmarks.privacy.parties import Parties, open_mask_seed, plan_masking
 from benchmarks.quality import DEFAULT_MODEL, Dialogues, encode_chats
-from fedlap.aggregation.masking.keystream import sample_words
-from fedlap.aggregation.masking.masked_format import (
-    BLINDING_WORD_COUNT,
-    FIRST_VALUE_WORD,
-    PREFIX_SIZE_BYTES,
-    SAMPLE_COUNT,
-    MaskedHeader,
-)
-from fedlap.aggregation.masking.range_check import (
-    compute_blinding_deviation,
-    correlate_blinding,
-    draw_samples,
-)
+from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM, PREFIX_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.aggregation.privacy.noise import compute_draw_deviation
-from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
-from fedlap.codec.sampling import SKIP_BIT
+from fedlap.codec.ring import centre_words, unpack_words
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.privacy import FULL_NORM_FACTOR
@@ -86,26 +73,12 @@ def compute_updates(job, block, gradients):
     return np.array(updates)
 
 
-@functools.cache
-def compute_blinding_covariance(masking):
-    rows = np.array([correlate_blinding(masking, row) for row in np.eye(BLINDING_WORD_COUNT)])
-    return compute_blinding_deviation(masking) ** 2 * rows.T @ rows
-
-
-def receive_upload(payload, masking, generator):
-    """Return what an aggregator, the key holders and both together see of the values, in upload order."""
+def receive_upload(payload):
+    """Return the values that an aggregator sees, alone and with the key holders, in upload order."""
     header = MaskedHeader.parse(payload)
-    indices, bits = FIRST_VALUE_WORD + np.arange(header.value_word_count), header.ring_bits
-    words = gather_words(payload[PREFIX_SIZE_BYTES:], indices, bits)
-    mask = sample_words(open_mask_seed(payload), indices, get_word_dtype(bits))
-    query, mask_sample = run_range_check(payload, generator)
-    # The blinding is correlated within a group, so the best linear test weighs the sums by its inverse.
-    sums = np.linalg.solve(compute_blinding_covariance(masking), mask_sample.unmask_query(query)[0])
-    # The transpose of the sampling gives each sampled word its sum, with its sign.
-    draws, sample_indices = draw_samples(header, query.seed, 0, SAMPLE_COUNT)
-    terms = np.where(draws & 128, 1, -1) * sums[draws % BLINDING_WORD_COUNT] * (draws & SKIP_BIT == 0)
-    sampled = np.bincount(sample_indices - FIRST_VALUE_WORD, terms, indices.size)
-    return np.array([centre_words(words, bits), sampled, centre_words(words - mask, bits)], np.float32)
+    words = unpack_words(payload[PREFIX_SIZE_BYTES:], header.sum_count, header.ring_bits)[FIRST_VALUE_SUM:]
+    mask = generate_words(open_mask_seed(payload), FIRST_VALUE_SUM, words.size, words.dtype)
+    return np.array([centre_words(item, header.ring_bits) for item in (words, words - mask)], np.float32)
 
 
 class Observer:
@@ -116,7 +89,7 @@ class Observer:
         self._gram = 0.0
         """Of the filters, the trials' updates and the background's, after the noise is decorrelated."""
         self._earlier_rows = {}
-        self._upload_scores = np.zeros((3, CANDIDATE_COUNT, UPLOAD_DRAW_COUNT, CANDIDATE_COUNT))
+        self._upload_scores = np.zeros((2, CANDIDATE_COUNT, UPLOAD_DRAW_COUNT, CANDIDATE_COUNT))
 
     def record_round(self, number, background, targets, candidates):
         """The arrays hold the summed gradients of each client's chats, and of each candidate's chat."""
@@ -150,10 +123,10 @@ class Observer:
                 Parties(job).encode_update(number, update, self._generator, norm_factor)
                 for _ in range(UPLOAD_DRAW_COUNT)
             ]
-            views = np.stack([receive_upload(payload, masking, self._generator) for payload in payloads], 1)
-            views[2] -= norm * expected.mean(0)
+            views = np.stack([receive_upload(payload) for payload in payloads], 1)
+            views[1] -= norm * expected.mean(0)
             self._upload_scores[:, trial] += norm * (views.reshape(-1, views.shape[2]) @ filters.T).reshape(
-                3, UPLOAD_DRAW_COUNT, -1
+                2, UPLOAD_DRAW_COUNT, -1
             )
 
     def print_results(self):
@@ -170,9 +143,8 @@ class Observer:
             "The operator: the masked uploads": self._upload_scores[0],
             "The operator: the sums": own_scores[:, None] + cohort + noise,
             "The same, and all other updates": own_scores[:, None] + noise,
-            "The key holders: the range checks": self._upload_scores[1],
             "Control: the sums without noise": own_scores[:, None] + cohort,
-            "Control: the unmasked uploads": self._upload_scores[2],
+            "Control: the unmasked uploads": self._upload_scores[1],
         }.items():
             scores = scores / np.sqrt(filter_gram.diagonal())
             ranks = (scores >= scores.diagonal(0, 0, 2).T[..., None]).sum(2)
@@ -198,7 +170,6 @@ def print_areas(view, areas, suffix=""):
 def observe_job(arguments, directory):
     generator, dialogues = np.random.default_rng(1), Dialogues(arguments.dialogues)
     spec = JobSpec(
-        range_check="sampled",  # receive_upload transposes the sampled sums, and not those of buckets.
         rounds=300,
         clients_per_round=arguments.clients,
         fleet_size=FLEET_FACTOR * arguments.clients,

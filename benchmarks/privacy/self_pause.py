@@ -25,12 +25,11 @@ from fedlap.aggregation.evaluation.statistics import (
     encode_statistics,
 )
 from fedlap.aggregation.masking.masked_format import (
-    BLINDING_WORD_COUNT,
     FIRST_STATISTICS_SUM,
     FIRST_VALUE_SUM,
 )
-from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.aggregation.privacy.noise import generate_noise
+from fedlap.aggregation.proof.limits import compute_max_statistics_norm
 from fedlap.coordinator.feedback.quality import assess_quality
 from fedlap.protocol.evaluation import get_measured_evaluation
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -106,11 +105,9 @@ def encode_rows(fleet, round_number):
 
 
 def forge_words(job, rows, sign):
-    """Return words of the largest norm that passes the range check, for (+1) or against (-1) a pause."""
+    """Return words of the largest norm that passes the norm proof, for (+1) or against (-1) a pause."""
     direction = rows[GRID_SIZE - 1] - rows[GRID_SIZE // 2] + rows[DIVERGED_ROW] - rows[UNEVALUATED_ROW]
-    factor = (
-        sign * math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(job.masking) / np.linalg.norm(direction)
-    )
+    factor = sign * compute_max_statistics_norm(job.masking) / np.linalg.norm(direction)
     return np.rint(factor * direction).astype(np.int64)
 
 

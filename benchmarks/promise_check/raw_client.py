@@ -103,7 +103,7 @@ class RawClient:
         while True:
             if not url or self._random.random() < 0.1:
                 url = self._random.choice([*self._requester.coordinator_urls, *self._aggregator_urls])
-            request = json.dumps(self._create_check_in(reply) | {"format_version": 5})
+            request = json.dumps(self._create_check_in(reply) | {"format_version": 7})
             status, body = self._requester.send_request("POST", url + "/v1/check-in", request)
             if status != 200:
                 is_refusal_expected = status in (0, 503) or (status == 400 and self._has_extreme_reports)
@@ -211,7 +211,7 @@ class RawClient:
 
     def _list_tickets(self, url: str) -> list[str]:
         position = {"job_id": self._job_id, "manifest_version": len(self._manifests) - 1}
-        request = json.dumps(position | {"pending_bytes": 0, "is_invited": True, "format_version": 5})
+        request = json.dumps(position | {"pending_bytes": 0, "is_invited": True, "format_version": 7})
         status, body = self._requester.send_request("POST", url + "/v1/check-in", request)
         if status not in (0, 200, 503):
             raise CheckError(f"check-in: {status} {body[:200]!r}")

@@ -47,7 +47,7 @@ An update grows by 4,096 bytes and a query by 128. Emulated clients pay the clie
 By calculation, 2^40 hashes per update let a harmful client raise its RMS by 19%, or triple its few unsampled values, which [E3](E3-harmful-clients.md) has since offset with a tighter check. So the smallest ring with noise is 1.5 times as wide, which
 affects only jobs of few values or little noise.
 
-With the tighter check, at most 1e-3 of the attempts fail, and the divergence is at most 1.2e-6 of the cost (`journal.experiments.grouped_range_check`).
+With the tighter check, at most 1e-3 of the attempts fail, and the divergence is at most 1.2e-6 of the cost (`journal.experiments.grouped_range_check` in 5ec8c67f).
 
 The first encoder made about 1,500 calls that release the interpreter lock. Seven clients in one process then missed deadlines of half a second, so one kernel now sums all candidates.
 

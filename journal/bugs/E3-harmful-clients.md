@@ -11,7 +11,7 @@ the job's noise multiplier had grown from 3.74 to 4.79. The [verdict's fix](E2-r
 - A group's sums share one candidate, which halves an honest client's worst total.
 - A credential has one refusal a round under a guarantee, instead of three. An honest client has verified its sums, and is never refused.
 
-The benchmark's loss is now 0.16. `python -m journal.experiments.grouped_range_check` calculates the mean RMS that the best strategy gets counted in a round, in clipping levels.
+The benchmark's loss is now 0.16. In 5ec8c67f, `python -m journal.experiments.grouped_range_check` calculates the mean RMS that the best strategy gets counted in a round, in clipping levels.
 In parentheses the client offers larger and larger updates to three aggregators.
 
 | Noise multiplier | 0.5 | 0.65 | 1 | 1.66 | 3.74 | 7.9 |

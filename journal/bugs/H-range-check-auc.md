@@ -4,7 +4,7 @@
 
 **Cause.** The row has only 576 draws. A rank that is nearly uniform has a deviation of 0.29, so their mean has 0.012. One of the four such figures in that table is as far off about once in 12 runs.
 
-**Measured.** `python -m journal.experiments.range_check_leak DIALOGUES.json.gz --max-rounds 3` makes 6,144 draws through the shipped encoder and range check, with SmolLM2-135M's updates, for 2,000 clients a round.
+**Measured.** In 5ec8c67f, `python -m journal.experiments.range_check_leak DIALOGUES.json.gz --max-rounds 3` makes 6,144 draws through the shipped encoder and range check, with SmolLM2-135M's updates, for 2,000 clients a round.
 Its three rounds stand for a tenure's 66, with the code's part of each update scaled up to give the same separation. It ran with the [grouped blinding](E3-harmful-clients.md), and weighs the sums by its inverse covariance.
 
 | | AUC |

@@ -40,7 +40,7 @@ No scenario was run again. Updates keep their size: the ring and the levels were
 **Cause.** A bucket enters one of 32 sums, in one of 8 groups, with one of two signs. Another huge word, or a blinding word, cancels it there. Let `T` be the limit on the L2 norm of the groups' totals, which is the limit on the update's norm, and `R`, at most `2.75 T`, that of the sums.
 With the other buckets fixed, a bucket above `sqrt(2) T` passes in at most one group, and one above `sqrt(2) R` in at most one sum. So at most 1/8 and 1/32 of the tries pass. The second bound is reached at half the ring, where the sign has no effect.
 
-`python -m journal.experiments.sparse_range_check` measures 2,048 commitments for each update, in a job of 6,500 clients at epsilon 2. A tighter ring gave the 0.5% of the four values, whose norm was 2.3 `T`.
+In 5ec8c67f, `python -m journal.experiments.sparse_range_check` measures 2,048 commitments for each update, in a job of 6,500 clients at epsilon 2. A tighter ring gave the 0.5% of the four values, whose norm was 2.3 `T`.
 
 | Update | Calculated | Measured | With the best commitment |
 |---|---|---|---|

@@ -14,13 +14,12 @@ from fedlap.aggregation.evaluation.statistics import (
     encode_statistics,
 )
 from fedlap.aggregation.masking.masked_format import (
-    BLINDING_WORD_COUNT,
     FIRST_STATISTICS_SUM,
     FIRST_VALUE_SUM,
 )
-from fedlap.aggregation.masking.range_check import compute_max_sum_rms
 from fedlap.aggregation.privacy.accounting import compute_max_cost, compute_unit_costs
 from fedlap.aggregation.privacy.noise import generate_noise
+from fedlap.aggregation.proof.limits import compute_max_statistics_norm
 from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.job import Comparison, JobDescriptor
@@ -100,7 +99,7 @@ def test_a_forger_shifts_the_result_by_at_most_the_stated_amount(client_count, m
     job = plan_evaluation(client_count)
     worse, better = encode_differences(job, [1, -1])
     direction = (worse - better) == (worse - better).max()
-    words = direction * round(math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(job.masking))
+    words = direction * int(compute_max_statistics_norm(job.masking))
     honest, forged = (simulate_evaluations(job, -0.1, 0.3, 200, forged_words=item)[2] for item in (0, words))
     for before, after in zip(honest, forged, strict=True):
         assert 0 < after.difference - before.difference <= after.max_forger_shift <= max_shift

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.privacy.parties import encode_unchecked_words
 from fedlap.aggregation.evaluation.evaluation_sets import (
     SALT_SUMS,
     STATISTICS_SUMS,
@@ -13,15 +12,14 @@ from fedlap.aggregation.evaluation.evaluation_sets import (
     list_set_digests,
 )
 from fedlap.aggregation.masking.keystream import generate_words
-from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
-from fedlap.aggregation.masking.range_check import sample_mask
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.key_holder.mask_sums import Mask, PartialSum, finish_sums, list_noise_segments
 from fedlap.operations.cluster.provisioning import create_access_profile
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
 from tests.support.cluster import provision_cluster
-from tests.support.masking import IDENTITY_KEYS, MaskedJob, create_range_query
+from tests.support.masking import IDENTITY_KEYS, MaskedJob
 from tests.support.statistics import create_credential
 
 ZEROS = np.zeros(1000, np.float32)
@@ -42,14 +40,8 @@ def encode_update(job, set_index):
 
 
 def is_accepted(job, payload, **query_fields):
-    content, query = (
-        job.open_envelope(payload),
-        replace(create_range_query(payload, "0" * 64), **query_fields),
-    )
-    set_index = compute_set_index(job.masking, job.digest, content.credential)
-    return sample_mask(MaskedHeader.parse(payload), query.seed, content, set_index).is_in_range(
-        query, job.masking
-    )
+    query = replace(job.create_query(payload), **query_fields)
+    return job.create_verifier(query).is_valid(query)
 
 
 def fold_payloads(job, payloads):
@@ -64,12 +56,9 @@ def test_forged_words_pass_only_in_the_set_of_the_credential(epsilon, own_index)
     job = create_job(epsilon)
     payload, _ = encode_update(job, own_index)
     assert is_accepted(job, payload)
-    header, content, key = MaskedHeader.parse(payload), job.open_envelope(payload), job.masking.envelope_key
     for forged_index in range(3):
-        words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
-        words[BLINDING_WORD_COUNT + STATISTICS_SUMS[forged_index, -1]] = 1
         for claimed_index in range(3):
-            forged = encode_unchecked_words(header, content, words, key.public_key, job.digest, claimed_index)
+            forged = job.forge_update(payload, [1], STATISTICS_SUMS[forged_index, -1], claimed_index)
             assert is_accepted(job, forged) == (forged_index == claimed_index == own_index)
 
 
@@ -93,9 +82,7 @@ def test_the_salt_keeps_the_key_holders_from_confirming_a_guess_of_the_statistic
     job = create_job("inf")
     payload, _ = encode_update(job, 2)
     content, words = job.open_envelope(payload), fold_payloads(job, [payload])
-    masks = generate_words(
-        bytes.fromhex(content.mask_seed), BLINDING_WORD_COUNT, FIRST_VALUE_SUM, words.dtype
-    )
+    masks = generate_words(bytes.fromhex(content.mask_seed), 0, FIRST_VALUE_SUM, words.dtype)
     assert list_set_digests(words, job.masking.ring_bits)[2] == content.set_digest
     words[SALT_SUMS] = masks[SALT_SUMS]
     assert list_set_digests(words, job.masking.ring_bits)[2] != content.set_digest

@@ -3,6 +3,7 @@
 import itertools
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from fedlap.aggregation.masking.keystream import KeystreamReader, generate_words
 from fedlap.codec.normals import transform_to_normals
@@ -10,7 +11,10 @@ from fedlap.codec.normals import transform_to_normals
 
 def test_keystream_reader_returns_the_stream_after_consecutive_reads_and_after_seeks():
     seed = bytes(range(16))
-    stream, reader = generate_words(seed, 0, 2**20, np.uint8), KeystreamReader(seed)
+    encryptor = Cipher(algorithms.AES(seed), modes.CTR((2).to_bytes(16))).encryptor()
+    stream, reader = np.frombuffer(encryptor.update(bytes(5 * 2**20)), np.uint8), KeystreamReader(seed)
+    for start, count in ((0, stream.size // 4), (13, 100), (256, 3), (257, 3), (1001, 2**20)):
+        assert np.array_equal(generate_words(seed, start, count, "<u4"), stream.view("<u4")[start:][:count])
     for bounds in ((128, 204, 2**19 + 3, 2**20), (32, 33), (0, 31, 70), (1056, 1060), (5001, 6000, 7000)):
         for start, stop in itertools.pairwise(bounds):
             reader.read_bytes(start, output := np.empty(stop - start, np.uint8))

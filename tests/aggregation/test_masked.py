@@ -6,26 +6,20 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.privacy.parties import encode_unchecked_words
-from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT
-from fedlap.aggregation.masking.keystream import generate_normals, generate_words, sample_words
+from fedlap.aggregation.masking.keystream import generate_normals, generate_words
 from fedlap.aggregation.masking.masked_format import (
-    BLINDING_WORD_COUNT,
-    FIRST_STATISTICS_SUM,
     FIRST_VALUE_SUM,
     HEADER_SIZE_BYTES,
-    PREFIX_SIZE_BYTES,
     MaskedHeader,
 )
-from fedlap.aggregation.masking.range_check import RangeSampler, sample_mask
 from fedlap.aggregation.privacy.noise import compute_max_norm, generate_noise
 from fedlap.aggregation.schemes.update_hash import hash_update
-from fedlap.codec.ring import centre_words, gather_words
+from fedlap.codec.ring import centre_words
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
-from tests.support.masking import UPDATE_RMS, MaskedJob, create_range_query
+from tests.support.masking import UPDATE_RMS, MaskedJob
 
 PRODUCTION = {
     "policy": PrivacyPolicy(),
@@ -54,7 +48,7 @@ def sum_masks(job, payloads):
             MaskedHeader.parse(payload).sum_count,
             bytes.fromhex(job.open_envelope(payload).mask_seed),
         )
-        sums[:count] += generate_words(seed, BLINDING_WORD_COUNT, count, sums.dtype)
+        sums[:count] += generate_words(seed, 0, count, sums.dtype)
     return sums
 
 
@@ -201,7 +195,14 @@ def test_neither_header_nor_envelope_depends_on_the_examples_or_the_losses():
 @pytest.mark.parametrize(
     ("offset", "value", "reason"),
     [
-        *[(0, 0, "format"), (5, 32, "format"), (6, 3, "size"), (7, 1, "size"), (8, 0, "size")],
+        *[
+            (0, 0, "format"),
+            (4, 6, "format"),
+            (5, 32, "format"),
+            (6, 3, "size"),
+            (7, 1, "size"),
+            (8, 0, "size"),
+        ],
         *[(12, 0, "weight"), (12, 17, "weight"), (16, 2, "base"), (20, 1, "weight"), (30, 0, "base")],
     ],
 )
@@ -216,143 +217,61 @@ def test_validator_names_the_reason(offset, value, reason):
     assert error.value.reason == reason
 
 
-def check_range(job, payload):
-    content, query = job.open_envelope(payload), create_range_query(payload, "0" * 64)
-    return sample_mask(MaskedHeader.parse(payload), query.seed, content, 0).is_in_range(query, job.masking)
-
-
-def add_levels(job, payload, levels, first_sum=FIRST_VALUE_SUM):
-    """Return `payload` with `levels` added to its first values, as a client that skips the clipping can."""
-    header, content, dtype = MaskedHeader.parse(payload), job.open_envelope(payload), job.scheme.sum_dtype
-    indices = np.arange(BLINDING_WORD_COUNT + header.sum_count)
-    words = gather_words(bytes(payload[PREFIX_SIZE_BYTES:]), indices, header.ring_bits).astype(dtype)
-    words -= generate_words(bytes.fromhex(content.mask_seed), 0, indices.size, dtype)
-    words[BLINDING_WORD_COUNT + first_sum :][: levels.size] += levels.astype(dtype)
-    return encode_unchecked_words(header, content, words, job.masking.envelope_key.public_key, job.digest)
-
-
 @pytest.mark.parametrize(
-    "settings", [{"clients_per_round": 4}, {}, {"clients_per_round": 2000}, PRODUCTION], ids=str
+    ("epsilon", "norm_factor"), [(8, 2**16 + 1), (8, 2**32 - 1), ("inf", 0), ("inf", 2**16 - 1)]
 )
-def test_range_check_accepts_clipped_updates_and_refuses_harmful_ones(settings):
-    job = MaskedJob(2**16, **settings)
-    generator, masking = np.random.default_rng(2), job.masking
-    statistics = ClientStatistics(train_loss=1.0, loss_difference=9.0)
-    for delta in create_deltas(20, 2**16, 10 * UPDATE_RMS):
-        assert check_range(job, job.encode_update(delta, round_number=4, statistics=statistics)[0])
-    payload, _ = job.encode_update(np.zeros(2**16, np.float32))
-    value_count, half_ring = job.trained.count, 2 ** (masking.ring_bits - 1)
-    assert check_range(job, add_levels(job, payload, np.ones(value_count)))
-    random_levels = generator.integers(0, 2 * half_ring, value_count)
-    for levels in (
-        random_levels,
-        random_levels * (generator.random(value_count) < 0.02),
-        np.full(value_count, half_ring),
-        np.full(value_count, int(8 * max(1, 2 * masking.noise_multiplier) * masking.clip_level)),
-    ):
-        assert not check_range(job, add_levels(job, payload, levels))
-    assert not check_range(job, add_levels(job, payload, np.ones(1), first_sum=0))
-    statistics = generator.integers(0, 2 * half_ring, SET_WORD_COUNT)
-    # In a ring of 12 bits, up to 0.5% of the checks accept these few words.
-    payloads = (job.encode_update(np.zeros(2**16, np.float32))[0] for _ in range(200))
-    forged_payloads = (add_levels(job, item, statistics, FIRST_STATISTICS_SUM) for item in payloads)
-    assert sum(check_range(job, item) for item in forged_payloads) < 10
+def test_norm_factor_outside_its_range_is_refused(epsilon, norm_factor):
+    job = MaskedJob(3000, privacy_epsilon=epsilon)
+    payload, _ = job.encode_update(np.zeros(3000, np.float32))
+    payload[20:24] = norm_factor.to_bytes(4, "little")
+    with pytest.raises(InvalidUpdateError, match="norm_factor"):
+        job.scheme.create_validator(job.create_metadata().terms, len(payload)).feed(payload)
 
 
-@pytest.mark.parametrize(
-    "epsilon",
-    [
-        "inf",
-        pytest.param(
-            8,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a harmful client spends the blinding's allowance"
-            ),
-        ),
-    ],
-)
-@pytest.mark.parametrize("level_count", [6, 13])
-def test_range_check_refuses_an_update_of_which_five_in_99_ruin_a_job(epsilon, level_count):
-    """benchmarks/privacy/harmful_updates.py ends at over twice the honest loss with five such clients."""
-    job = MaskedJob(2**12, clients_per_round=99, rounds=40, fleet_size=990, privacy_epsilon=epsilon)
-    payload, _ = job.encode_update(np.zeros(2**12, np.float32))
-    header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key
-    words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
-    mean_level = job.masking.clip_level * (job.masking.guarantee.mean_norm if epsilon == 8 else 1)
-    words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :] = level_count * mean_level
-    harmful = encode_unchecked_words(header, job.open_envelope(payload), words, key, job.digest)
-    assert sum(check_range(job, harmful) for _ in range(40)) < 4
+@pytest.mark.parametrize("epsilon", [8, "inf"])
+@pytest.mark.parametrize("extent", [slice(56, 88), slice(856, 888), slice(-6944, -6912)], ids=str)
+def test_update_whose_words_differ_from_its_commitment_is_refused(epsilon, extent):
+    job = MaskedJob(3000, privacy_epsilon=epsilon)
+    payload, _ = job.encode_update(np.zeros(3000, np.float32))
+    payload[extent] = bytes(32)
+    validator = job.scheme.create_validator(job.create_metadata().terms, len(payload))
+    validator.feed(payload)
+    with pytest.raises(InvalidUpdateError, match="commitment"):
+        validator.create_contribution("client", hash_update(payload))
 
 
-def test_range_check_refuses_a_private_update_with_a_few_huge_values():
-    """journal/harmful-clients.md has what 0.1% of a cohort do with such updates."""
-    job = MaskedJob(2**18, privacy_epsilon=8, upload_bits=16, fleet_size=400)
-    payload, _ = job.encode_update(np.zeros(2**18, np.float32))
-    header, key = MaskedHeader.parse(payload), job.masking.envelope_key.public_key
-    words = np.zeros(BLINDING_WORD_COUNT + header.sum_count, np.int64)
-    words[BLINDING_WORD_COUNT + FIRST_VALUE_SUM :: 2**16] = 2 ** (header.ring_bits - 2)
-    # About 0.6% pass. The checks of one commitment are not independent, so each update has its own mask.
-    contents = (replace(job.open_envelope(payload), mask_seed=f"{index:032x}") for index in range(200))
-    harmful_payloads = (encode_unchecked_words(header, item, words, key, job.digest) for item in contents)
-    assert sum(check_range(job, item) for item in harmful_payloads) < 10
+def test_update_without_its_proof_is_refused():
+    job = MaskedJob(3000)
+    payload = job.encode_update(np.zeros(3000, np.float32))[0][:-6912]
+    with pytest.raises(InvalidUpdateError) as error:
+        job.scheme.create_validator(job.create_metadata().terms, len(payload)).feed(payload)
+    assert error.value.reason == "size"
 
 
-@pytest.mark.parametrize("settings", [{"clients_per_round": 4}, {"privacy_epsilon": 8}, {}], ids=str)
-def test_range_query_is_the_same_however_the_payload_is_split(settings, monkeypatch):
-    monkeypatch.setattr("secrets.token_bytes", bytes)
-    for parameter_count in (100, 300_000):
-        job, sampler = MaskedJob(parameter_count, **settings), RangeSampler(bytes(32))
-        payload, contribution = job.encode_update(create_deltas(1, parameter_count, UPDATE_RMS)[0])
-        offsets = np.sort(np.random.default_rng(1).integers(0, len(payload), 500))
-        for piece in np.split(np.frombuffer(payload, np.uint8), offsets):
-            sampler.feed(piece)
-        assert sampler.create_query(contribution.digest) == create_range_query(payload, contribution.digest)
-
-
-def test_harm_in_one_part_of_an_update_reaches_every_sum():
-    job = MaskedJob(2**18)
-    payload, _ = job.encode_update(np.zeros(2**18, np.float32))
-    indices = np.arange(job.trained.count)
-    levels = np.random.default_rng(1).integers(0, 2**job.masking.ring_bits, indices.size)
-    for is_harmful in (indices < indices.size // 64, indices // 3 % 32 == 0):
-        assert not check_range(job, add_levels(job, payload, levels * is_harmful))
-
-
-def test_one_unsampled_value_cannot_move_the_mean_beyond_the_value_limit():
+def test_one_huge_value_cannot_move_the_mean_beyond_the_value_limit():
     job = MaskedJob()
     payloads, contributions = zip(
         *(job.encode_update(np.zeros(70_000, np.float32), i) for i in range(2)), strict=True
     )
     sums = fold_payloads(job, payloads)
-    sums[FIRST_VALUE_SUM] += 2 ** (job.masking.ring_bits - 1) - 1
+    sums[FIRST_VALUE_SUM : FIRST_VALUE_SUM + 1] += 2 ** (job.masking.ring_bits - 1) - 1
     mean = job.scheme.unmask_round(1, contributions, sums, sum_masks(job, payloads)).mean
     assert mean.max() == pytest.approx(job.masking.max_level * job.masking.scale)
 
 
-def test_unsampled_value_of_a_private_job_stays_within_the_tails_of_the_noise():
-    """At seven deviations, one client's unsampled words undo half of a job's gain."""
+def test_huge_value_of_a_private_job_stays_within_the_tails_of_the_noise():
+    """At seven deviations, a few huge values undo half of a job's gain."""
     job = MaskedJob(2**20, privacy_epsilon=8, **PRODUCTION)
     payload, contribution = job.encode_update(np.zeros(2**20, np.float32))
     sums, masks = fold_payloads(job, 100 * [payload]), sum_masks(job, 100 * [payload])
     noise = generate_noise(job.descriptor, b"secret", 31, 0, masks.size)
-    sums[FIRST_VALUE_SUM] += 2 ** (job.masking.ring_bits - 2)
+    sums[FIRST_VALUE_SUM : FIRST_VALUE_SUM + 1] += 2 ** (job.masking.ring_bits - 2)
     mean = job.scheme.unmask_round(31, 100 * [contribution], sums, masks - noise.astype(masks.dtype)).mean
     levels = job.trained.arrange_for_upload(mean, job.masking.max_stripes) * job.descriptor.sum_divisor
     levels, noise = levels / job.masking.scale, noise[FIRST_VALUE_SUM:]
     assert 2.9 < levels[0] / noise.std() < 3.1
     # The next pass cannot cancel what the clamp removes from the noise.
     assert np.var(levels[1:] - noise[1:]) < 1e-3 * noise.var()
-
-
-def test_keystream_is_the_same_however_it_is_read():
-    seed, indices = bytes(range(16)), np.array([0, 7, 8, 999])
-    for dtype in ("<u2", "<u4"):
-        stream = generate_words(seed, 0, 1000, dtype)
-        assert np.array_equal(generate_words(seed, 13, 100, dtype), stream[13:113])
-        assert np.array_equal(sample_words(seed, indices, dtype), stream[indices])
-        assert np.array_equal(sample_words(seed, indices[:3], dtype), stream[indices[:3]])
-    # AES-128 of the zero block under the zero key.
-    assert generate_words(bytes(16), 0, 16, "u1").tobytes().hex() == "66e94bd4ef8a2c3b884cfa59ca342b2e"
 
 
 def test_noise_is_gaussian_and_independent_of_the_range():

@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import hashlib
 import json
 from pathlib import Path
 from types import SimpleNamespace
@@ -15,27 +16,28 @@ from fedlap.aggregation.evaluation.evaluation_sets import (
     SALT_SUMS,
     STATISTICS_SUMS,
     compute_set_index,
-    list_set_digests,
 )
 from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, encode_statistics
-from fedlap.aggregation.masking.envelope import is_envelope_key_certified, load_private_key, open_envelope
-from fedlap.aggregation.masking.keystream import generate_words
-from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.masking.range_candidates import compute_candidate_sums, compute_tag_table
-from fedlap.aggregation.masking.range_check import (
-    compute_blinding_deviation,
-    compute_rms_limits,
-    compute_worst_rms,
-    correlate_blinding,
+from fedlap.aggregation.masking.envelope import (
+    EnvelopeContent,
+    is_envelope_key_certified,
+    load_private_key,
+    open_envelope,
 )
+from fedlap.aggregation.masking.keystream import generate_words
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM, HEADER_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.norm_check import MaskSketcher, Prover, UpdateSketcher
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.policy import find_policy_violation
+from fedlap.aggregation.proof.limits import compute_norm_limits, find_limit_violation
+from fedlap.aggregation.proof.sketch import Sketch
 from fedlap.aggregation.schemes.update_hash import hash_update
-from fedlap.codec.ring import centre_words, gather_words, get_word_dtype
+from fedlap.codec.ring import get_word_dtype, pack_words
 from fedlap.codec.stripes import get_trained_values
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import EnvelopeKey, PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
+from tests.support.forgery import mask_words
 from tests.support.masking import MaskedJob, create_allowance
 
 VECTORS, PRIVACY = (
@@ -72,44 +74,80 @@ def test_envelope_key_is_certified() -> None:
     assert is_envelope_key_certified(key, VECTORS["job_id"], [VECTORS["identity_key"]])
 
 
-@pytest.mark.parametrize("vector", VECTORS["updates"], ids=lambda vector: vector["name"])
-def test_payload_holds_the_stated_content_and_words(vector: dict) -> None:
-    payload = bytes.fromhex(vector["payload"])
-    header = MaskedHeader.parse(payload)
-    assert (header, header.size_bytes) == (MaskedHeader(**vector["header"]), len(payload))
-    envelope, private_key = payload[HEADER_SIZE_BYTES:PREFIX_SIZE_BYTES], VECTORS["envelope_private_key"]
-    content = open_envelope(
-        envelope, load_private_key(private_key), VECTORS["descriptor_digest"], header.encode()
+def create_masking(vector: dict):
+    masking = MaskedJob(privacy_epsilon=8 if vector.get("has_guarantee") else "inf").masking
+    fields = vector.get("header", vector)
+    return replace(
+        masking,
+        ring_bits=fields["ring_bits"],
+        max_level=vector["max_level"],
+        clip_level=vector["clip_level"],
+        min_stripes=1,
+        max_stripes=fields["stripe_count"],
     )
-    assert msgspec.to_builtins(content) == vector["content"]
 
+
+def mask_vector(vector: dict):
+    header = MaskedHeader(**vector["header"] | {"commitment": ""})
     trained = get_trained_values(header.parameter_count, header.stripe_count)
-    levels = trained.gather(7 * np.arange(header.parameter_count) % 11 - 5)
-    leading, set_index = np.zeros(128, int), vector["set_index"]
+    levels = trained.gather(7 * np.arange(header.parameter_count) % 11 - 5) * vector["level_factor"]
+    leading, set_index = np.zeros(FIRST_VALUE_SUM, int), vector["set_index"]
     leading[SALT_SUMS[set_index]] = 500 * np.arange(8) - 2000
     leading[STATISTICS_SUMS[set_index]] = encode_vector(vector)
-    values = trained.arrange_for_upload(levels, header.stripe_count)
-    expected = np.concatenate([30 * np.arange(32) - 1000, leading, values])
-    words = gather_words(payload[PREFIX_SIZE_BYTES:], np.arange(expected.size), header.ring_bits)
-    mask = generate_words(
-        bytes.fromhex(content.mask_seed), 0, expected.size, get_word_dtype(header.ring_bits)
+    words = np.concatenate([leading, trained.arrange_for_upload(levels, header.stripe_count)])
+    return mask_words(header, EnvelopeContent(**vector["content"]), words, set_index)
+
+
+def compute_results(vector: dict, prefix: bytes) -> tuple[dict, bytes]:
+    """Return the vector's `results` and its payload."""
+    (header, content, packed), masking = mask_vector(vector), create_masking(vector)
+    mask_seed, bits = bytes.fromhex(content.mask_seed), header.ring_bits
+    challenge = hashlib.sha256(b"fedlap sketch 1" + prefix).digest()[:16]
+    mask = pack_words(generate_words(mask_seed, 0, header.sum_count, get_word_dtype(bits)), bits)
+    parts = {"words": packed}
+    for name, data in (("word_sketch", packed), ("mask_sketch", mask)):
+        (sketch := Sketch(challenge, bits)).feed(data[FIRST_VALUE_SUM * bits // 8 :])
+        parts[name] = (sketch.finish_sums() & 2**bits - 1).astype("<u4").tobytes()
+    (prover := Prover(masking, prefix, mask_seed)).feed(packed)
+    parts["proof"] = proof = prover.create_proof(bytes.fromhex(vector["proof_seed"]))
+    parts["product_polynomial"] = proof[16:][: 8 * 511]
+    (sketcher := UpdateSketcher(masking, bytes.fromhex(VECTORS["sample_key"]))).feed(prefix + packed + proof)
+    query = sketcher.create_query(hash_update(prefix + packed + proof).digest)
+    verifier = MaskSketcher(masking, sketcher.hint, content, vector["set_index"]).create_verifier()
+    assert verifier.is_valid(query)
+    parts |= {"aggregator_share": query.verifier_share, "key_holder_share": verifier.share}
+    results = {f"{name}_sha256": hashlib.sha256(data).hexdigest() for name, data in parts.items()}
+    return results | {"challenge": challenge.hex(), "digest": query.update_digest}, prefix + packed + proof
+
+
+def compute_limits(vector: dict) -> dict:
+    masking, count = create_masking(vector), vector["parameter_count"]
+    limits = compute_norm_limits(masking, count, vector["stripe_count"], vector["norm_factor"])
+    return {
+        "max_norm": limits.max_norm,
+        "bucket_deviation": limits.bucket_deviation,
+        "circuit_limits": list(limits.circuit_limits),
+        "is_accepted": find_limit_violation(masking, count) is None,
+    }
+
+
+@pytest.mark.parametrize("vector", VECTORS["updates"], ids=lambda vector: vector["name"])
+def test_update_has_the_stated_prefix_words_and_proof(vector: dict) -> None:
+    prefix, (header, content, _) = bytes.fromhex(vector["prefix"]), mask_vector(vector)
+    assert MaskedHeader.parse(prefix) == MaskedHeader(**vector["header"]) == header
+    private_key = load_private_key(VECTORS["envelope_private_key"])
+    opened = open_envelope(
+        prefix[HEADER_SIZE_BYTES:], private_key, VECTORS["descriptor_digest"], header.encode()
     )
-    assert np.array_equal(centre_words(words - mask, header.ring_bits), expected)
-    assert list_set_digests(words[32:], header.ring_bits)[set_index] == content.set_digest
-    if header.commitment:
-        packed, seed = payload[PREFIX_SIZE_BYTES : header.tag_table_offset], bytes.fromhex(content.mask_seed)
-        masked_sums, sums = compute_candidate_sums(header, packed, mask)
-        assert hash_update(payload).commitment == header.commitment
-        assert compute_tag_table(seed, masked_sums) == payload[header.tag_table_offset :]
-        assert compute_worst_rms(sums, 4) == pytest.approx(vector["worst_rms"])
+    assert opened == EnvelopeContent(**vector["content"]) == content
+    results, payload = compute_results(vector, prefix)
+    assert (results, len(payload)) == (vector["results"], header.size_bytes)
+    assert payload.hex() == vector.get("payload", payload.hex())
 
 
-@pytest.mark.parametrize("vector", VECTORS["range_checks"])
-def test_blinding_and_limits(vector: dict) -> None:
-    masking = SimpleNamespace(**vector)
-    blinding = correlate_blinding(masking, (7 * np.arange(32) % 11 - 5) / 3)
-    assert np.rint(compute_blinding_deviation(masking) * blinding).tolist() == vector["blinding"]
-    assert compute_rms_limits(masking) == pytest.approx(vector["limits"], abs=1e-3)
+@pytest.mark.parametrize("vector", VECTORS["limits"])
+def test_limits(vector: dict) -> None:
+    assert compute_limits(vector) == vector["results"]
 
 
 @pytest.mark.parametrize("vector", PRIVACY["policy_checks"], ids=lambda vector: vector["name"])

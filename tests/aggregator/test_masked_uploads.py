@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, compute_check_digest, get_sum_offset
+from fedlap.aggregation.proof.norm_proof import PROOF_SIZE_BYTES
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker
@@ -71,15 +73,36 @@ async def test_the_unmasked_sum_is_the_mean_of_the_selection_whichever_aggregato
 async def test_an_update_that_the_key_holders_refuse_is_named_and_never_offered(leader):
     honest = leader.encode_update("client-0", 1, DELTA)
     payload = leader.encode_update("client-1", 1, DELTA)
-    random_words = np.random.default_rng(1).bytes(len(payload) - PREFIX_SIZE_BYTES)
+    false_proof = bytes(PROOF_SIZE_BYTES)
     replies = [
         await leader.send_upload("client-0", 1, honest),
-        await leader.send_upload("client-1", 1, payload[:PREFIX_SIZE_BYTES] + random_words),
+        await leader.send_upload("client-1", 1, payload[:-PROOF_SIZE_BYTES] + false_proof),
         await leader.send_upload("client-1", 1, payload),
         await leader.send_upload("client-2", 1, leader.encode_update("client-2", 1, DELTA, credential="")),
     ]
     assert [reply.reason for reply in replies] == [None, "values", "repeated", "envelope"]
     assert await list_offered_ids(leader) == ["client-0"]
+
+
+async def test_no_query_is_sent_about_other_bytes_than_the_client_s_or_a_malformed_proof(leader, monkeypatch):
+    """The first two would differ from the query of an aggregator that gets the intact update."""
+    queries, check_envelope = [], EnvelopeChecker.check_envelope
+    monkeypatch.setattr(
+        EnvelopeChecker,
+        "check_envelope",
+        lambda checker, query: queries.append(query) or check_envelope(checker, query),
+    )
+    payload = leader.encode_update("client-0", 1, DELTA)
+    other_words = payload[:PREFIX_SIZE_BYTES] + bytes(8) + payload[PREFIX_SIZE_BYTES + 8 :]
+    replies = [
+        await leader.send_upload("client-0", 1, payload, body=payload[:-8] + bytes(8)),
+        await leader.send_upload("client-1", 1, other_words),
+        await leader.send_upload("client-2", 1, payload[:-8] + 8 * b"\xff"),
+        await leader.send_upload("client-0", 1, payload),
+    ]
+    assert [reply.reason for reply in replies] == ["digest", "values", "format", None]
+    await wait_until(lambda: queries)
+    assert {query.update_digest for query in queries} == {hash_update(payload).digest}
 
 
 async def test_a_refusal_that_follows_the_answer_is_given_to_the_next_query(leader, monkeypatch):
@@ -165,8 +188,8 @@ async def test_no_spool_file_outlives_its_round(leader, tmp_path):
     await wait_until(lambda: not list_spool_files(tmp_path))
 
 
-async def test_an_update_on_two_aggregators_shows_the_key_holders_one_set_of_sums(leader, monkeypatch):
-    """Two sets under the same blinding values would have an unblinded difference."""
+async def test_an_update_on_two_aggregators_shows_the_key_holders_one_query(leader, monkeypatch):
+    """The wire seeds cancel in two queries with different points."""
     queries, check_envelope = [], EnvelopeChecker.check_envelope
     monkeypatch.setattr(
         EnvelopeChecker,

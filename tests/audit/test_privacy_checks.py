@@ -10,14 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import failpoints
-from fedlap.aggregation.masking import masked, masked_encoder, range_check
+from fedlap.aggregation.masking import masked, masked_encoder, masked_format
+from fedlap.aggregation.masking.keystream import KeystreamReader
 from fedlap.aggregation.privacy import budget, noise
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.client.state import privacy
 from fedlap.client.state.job import JobState
 from fedlap.client.state.pacing import Pacer
-from fedlap.codec.ring import get_word_dtype
-from fedlap.key_holder import budgets, mask_sums, store
+from fedlap.key_holder import budgets, store
 from fedlap.key_holder.server import ENDPOINTS
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.job import JobSpec
@@ -206,8 +206,13 @@ async def test_rounds_past_the_budget(tmp_path, monkeypatch):
 
 @pytest.mark.usefixtures("send_all_stripes")
 async def test_update_above_the_clipping_norm(tmp_path, monkeypatch):
-    compute_max_norm = masked_encoder.compute_max_norm
-    monkeypatch.setattr(masked_encoder, "compute_max_norm", lambda *call: 1.01 * compute_max_norm(*call))
+    """All parties get the same wrong limit, so the proofs pass."""
+    compute_limits = masked_format.compute_norm_limits
+
+    def compute_larger_limits(masking, *arguments):
+        return compute_limits(replace(masking, clip_level=1.01 * masking.clip_level), *arguments)
+
+    monkeypatch.setattr(masked_format, "compute_norm_limits", compute_larger_limits)
     assert "exceeds the clipping norm" in list_details(await run_job(tmp_path), "P6")[0]
 
 
@@ -256,20 +261,23 @@ async def test_small_release_and_second_mask_sum_also_in_an_uncommitted_round(tm
 
 
 async def test_updates_without_a_mask(tmp_path, monkeypatch):
-    def generate_zeros(encoder, word_index, count):
-        return np.zeros(count, get_word_dtype(encoder.header.ring_bits))
+    derive_seed, fill_array, mask_seeds = masked_encoder.derive_seed, KeystreamReader.fill_array, set()
+
+    def record_seed(secret, purpose):
+        seed = derive_seed(secret, purpose)
+        mask_seeds.update([seed] if purpose == b"mask" else [])
+        return seed
+
+    def fill_without_masks(reader, output):
+        fill_array(reader, output)[:] *= reader._seed not in mask_seeds
+        return output
 
     async def wait_for_spool_sample(step, round_number):
         if step == "seal.frozen":
             await wait_until(lambda: History(tmp_path / "history").get_records(SpoolSampled))
 
-    monkeypatch.setattr(masked_encoder.MaskedEncoder, "_generate_masks", generate_zeros)
-    monkeypatch.setattr(
-        mask_sums.KeystreamReader, "read_bytes", lambda reader, offset, output: output.fill(0)
-    )
-    monkeypatch.setattr(
-        range_check, "sample_words", lambda seed, indices, dtype: np.zeros(indices.size, dtype)
-    )
+    monkeypatch.setattr(masked_encoder, "derive_seed", record_seed)
+    monkeypatch.setattr(KeystreamReader, "fill_array", fill_without_masks)
     monkeypatch.setattr(failpoints, "_handler", wait_for_spool_sample)
     # A pause during one scan would postpone the next by 50 times its duration.
     monkeypatch.setattr(spools, "_INTERVAL_PER_SCAN_TIME", 0)

@@ -30,11 +30,16 @@ INVALID_ATTRIBUTES = [
     {"a": "\x1b[2J"},
     {"a": None},
     {"a": ["b"]},
-    {f"a{index}": "b" for index in range(17)},
+    {f"a{index}": "b" for index in range(33)},
 ]
 
 
-@pytest.mark.parametrize("attributes", [*INVALID_ATTRIBUTES, {"release": "9"}, {"a": "\udcff"}], ids=ascii)
+RESERVED_ATTRIBUTES = [{"release": "9"}, {"fedlap_adapters": True}, {f"a{index}": "b" for index in range(16)}]
+
+
+@pytest.mark.parametrize(
+    "attributes", [*INVALID_ATTRIBUTES, *RESERVED_ATTRIBUTES, {"a": "\udcff"}], ids=ascii
+)
 def test_library_refuses_invalid_attributes(attributes):
     with pytest.raises(InvalidInputError, match="attribute"):
         DeviceDescription(attributes, None)
@@ -95,8 +100,8 @@ def test_leader_gets_the_attributes_and_the_task_end_from_the_first_contact_on(m
 
 def test_client_of_another_format_is_refused_and_counted_until_its_upgrade():
     check_ins = {
-        "client-0": ({}, "client"),
-        "newer": ({"format_version": 6, "pace": []}, "servers"),
+        "client-0": ({"format_version": 5, "max_job_format": 6}, "client"),
+        "newer": ({"format_version": 8, "pace": []}, "servers"),
         "monitor": ({"is_available": False}, "client"),
     }
 

@@ -65,7 +65,6 @@ def create_schemas() -> dict[str, Any]:
         schema.pop("additionalProperties", None)
     # Aggregators read it before they decode a CheckIn, and it has no default on the wire.
     schemas["CheckIn"]["properties"]["format_version"] = {"type": "integer"}
-    schemas["CheckIn"]["properties"]["max_job_format"] = {"type": "integer", "default": 5}
     del schemas["ReceivedSubmission"]["properties"]["job_id"]["default"]
     schemas = msgspec.json.decode(msgspec.json.encode(schemas))
     add_field_descriptions(schemas)

@@ -18,7 +18,7 @@ def start_borrowed_client(is_refused):
     driver.train_round()
     confirm_receipt(driver)
     descriptor = create_chain(0, job_id="second").descriptor
-    invite_client(driver, create_chain(0, descriptor=replace(descriptor, format_version=5 - is_refused)))
+    invite_client(driver, create_chain(0, descriptor=replace(descriptor, format_version=7 - is_refused)))
     if is_refused:
         driver.wake()
         driver.end(ops.SendCheckIn, CheckInReply(False, open_job_ids=("job", "second")))

@@ -9,7 +9,7 @@ from fedlap.codec.grid import Segment, round_to_revision
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.warm_up import compile_kernels
 from tests.support import codec_inputs as inputs
-from tests.support.masking import MaskedJob, create_range_query
+from tests.support.masking import MaskedJob
 
 compile_kernels()
 with event.install_recorder("numba:compiler_lock") as recorder:
@@ -30,8 +30,8 @@ with event.install_recorder("numba:compiler_lock") as recorder:
                 on_grid = round_to_revision(inputs.draw_normal(300), dtype, grid)
                 apply_patch(source, create_buffer(encode_patch(source, on_grid, dtype, grid)), 300, dtype)
     for epsilon in (100, 8, 1):
-        payload, _ = MaskedJob(300, privacy_epsilon=epsilon).encode_update(inputs.draw_normal(300))
-        create_range_query(payload, "0" * 64)
+        job = MaskedJob(300, privacy_epsilon=epsilon)
+        assert job.is_accepted(job.encode_update(inputs.draw_normal(300))[0])
 print(len(recorder.buffer))
 """
 

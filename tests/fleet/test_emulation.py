@@ -7,8 +7,6 @@ import random
 import numpy as np
 import pytest
 
-from fedlap.aggregation.masking.masked_format import MaskedHeader
-from fedlap.aggregation.masking.range_check import sample_mask
 from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.client.interfaces import Download
 from fedlap.codec.update import InvalidUpdateError
@@ -23,7 +21,7 @@ from fedlap.simulation.history import AssignmentReceived
 from fedlap.simulation.history_files import History, HistoryWriter
 from fedlap.simulation.scenario import SYNTHETIC_UPDATE_RMS
 from fedlap.storage.blobs import BlobStore
-from tests.support.masking import MaskedJob, create_range_query
+from tests.support.masking import MaskedJob
 
 PARAMETER_COUNT = 200_003
 
@@ -86,11 +84,11 @@ async def test_each_defect_is_refused_for_its_own_reason(defect):
         with pytest.raises(InvalidInputError, match="does not open"):
             job.open_envelope(data)
     elif defect == "random_values":
-        content = job.open_envelope(data)
-        query = create_range_query(data, payload.digest)
-        assert not sample_mask(MaskedHeader.parse(data), query.seed, content, 0).is_in_range(
-            query, job.masking
-        )
+        (validator := scheme.create_validator(terms, len(data))).feed(data)
+        with pytest.raises(InvalidUpdateError, match="commitment"):
+            validator.create_contribution("phone", hash_update(data))
+        assert not job.is_accepted(data)
+        assert job.is_accepted(b"".join([bytes(part) async for part in iterate_payload(original)]))
     else:
         with pytest.raises(InvalidUpdateError) as error:
             scheme.create_validator(terms, len(data)).feed(data)

@@ -28,7 +28,6 @@ from tests.support.masking import (
     UPDATE_RMS,
     MaskedJob,
     choose_norm_factor,
-    create_range_query,
 )
 
 
@@ -182,7 +181,7 @@ class KeyHolders:
         return [result.verdict for result in (await self.leader.check_updates(request)).results]
 
     async def check_updates(self, updates, round_number=1):
-        queries = [create_range_query(payload, item.digest) for payload, item in updates]
+        queries = [self.job.create_query(payload, item.digest) for payload, item in updates]
         return await self.send_queries(queries, round_number)
 
     async def accept_updates(self, count, round_number=1, **fields):

@@ -32,7 +32,7 @@ from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.transport.config import load_access_profile
 from tests.support.cluster import provision_cluster, wait_until
-from tests.support.masking import MaskedJob, create_range_query
+from tests.support.masking import MaskedJob
 
 POLICY = PrivacyPolicy(min_sum_size=2, min_noise=0.1)
 
@@ -103,7 +103,7 @@ async def test_one_release_survives_a_pause_and_old_and_empty_disks(tmp_path):
         sums = np.zeros(64, job.scheme.sum_dtype)
         job.scheme.fold_updates(sums, 0, [payload for payload, _ in updates])
         check_digest = compute_check_digest(sums, job.masking.ring_bits)
-        queries = tuple(create_range_query(payload, item.digest) for payload, item in updates)
+        queries = tuple(job.create_query(payload, item.digest) for payload, item in updates)
         reply = await aggregator.check_updates(api.CheckRequest(reference, queries), 10.0)
         assert {result.verdict for result in reply.results} == {"accepted"}
 

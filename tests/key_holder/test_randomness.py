@@ -1,4 +1,4 @@
-"""No mask, blinding value or noise is missing, repeated, or derivable by the party that it hides from."""
+"""No mask or noise is missing, repeated, or derivable by the party that it hides from."""
 
 from types import SimpleNamespace
 
@@ -6,9 +6,7 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.masking.envelope import EnvelopeContent
-from fedlap.aggregation.masking.keystream import generate_normals
-from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT, FIRST_VALUE_SUM, MaskedHeader
-from fedlap.aggregation.masking.range_check import sample_mask
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.client.compute.round_output import RoundOutput
 from fedlap.key_holder.mask_sums import NOISE_SEGMENT_SIZE, PartialSum, list_noise_segments
@@ -16,7 +14,7 @@ from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
 from tests.key_holder.service import run_key_holders
-from tests.support.masking import MaskedJob, create_range_query
+from tests.support.masking import MaskedJob
 
 NOISY_POLICY = PrivacyPolicy(min_sum_size=2)
 ZEROS = np.zeros(3000, np.float32)
@@ -28,25 +26,6 @@ async def test_learner_masks_the_same_update_with_a_new_seed():
     trained_round = RoundOutput(plan, delta=np.zeros(3000, np.float32))
     payloads = [await trained_round.encode_update(plan.metadata) for _ in range(2)]
     assert len({job.open_envelope(payload.data).mask_seed for payload in payloads}) == 2
-
-
-@pytest.mark.parametrize("epsilon", ["inf", 8])
-def test_range_sums_have_blinding_that_follows_the_noise_and_that_the_mask_seed_does_not_give(epsilon):
-    job = MaskedJob(3000, privacy_epsilon=epsilon)
-    factor = 1.5 if epsilon == "inf" else 3 * job.masking.noise_multiplier
-    deviation, blinding, derived_blinding = factor * np.sqrt(2048 / 3) * job.masking.clip_level, [], []
-    for _ in range(200):
-        payload, contribution = job.encode_update(np.zeros(3000, np.float32))
-        seed = bytes.fromhex(job.open_envelope(payload).mask_seed)
-        query = create_range_query(payload, contribution.digest)
-        sample = sample_mask(MaskedHeader.parse(payload), query.seed, job.open_envelope(payload), 0)
-        blinding.extend(sample.unmask_query(query)[0])
-        derived_blinding.extend(generate_normals(seed, 0, BLINDING_WORD_COUNT))
-    # Independent Gaussians of this deviation would tell the key holders as much about a random direction.
-    groups = np.array(blinding, np.float64).reshape(-1, 4)
-    equivalent_deviation = np.linalg.inv(groups.T @ groups / len(groups)).diagonal().mean() ** -0.5
-    assert equivalent_deviation == pytest.approx(deviation, rel=0.1)
-    assert abs(np.corrcoef(blinding, derived_blinding)[0, 1]) < 0.15
 
 
 def test_each_segment_has_its_own_noise():

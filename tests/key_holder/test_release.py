@@ -22,7 +22,7 @@ from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.security.authority import create_authority
 from tests.key_holder.service import run_key_holders
 from tests.support.cluster import wait_until
-from tests.support.masking import UPDATE_RMS, create_range_query
+from tests.support.masking import UPDATE_RMS
 
 
 @pytest.fixture
@@ -65,7 +65,7 @@ async def test_hints_do_the_work_ahead_and_change_no_verdict_or_sum(monkeypatch)
             holders.create_update(index, np.full(3000, index * level, np.float32)) for index in range(6)
         ]
         updates[5][0][get_sum_offset(0, holders.job.masking.ring_bits)] ^= 1
-        queries = [create_range_query(payload, item.digest) for payload, item in updates]
+        queries = [holders.job.create_query(payload, item.digest) for payload, item in updates]
         hints = (
             *(UploadHint(query.prefix, query.seed) for query in queries),
             UploadHint(bytes(PREFIX_SIZE_BYTES), bytes(16)),
@@ -132,10 +132,10 @@ async def test_nothing_is_answered_before_it_is_durable(holders):
         await holders.task
 
 
-async def test_repeated_range_queries_are_no_oracle(holders):
+async def test_repeated_queries_are_no_oracle(holders):
     payload, contribution = holders.create_update(0)
-    query = create_range_query(payload, contribution.digest)
-    probe = replace(query, sums=bytes(128))
+    query = holders.job.create_query(payload, contribution.digest)
+    probe = replace(query, verifier_share=bytes(len(query.verifier_share)))
     assert await holders.send_queries([query, probe]) == ["accepted", "accepted"]
     await holders.restart()
     assert await holders.send_queries([probe]) == ["accepted"]
@@ -146,11 +146,23 @@ async def test_repeated_range_queries_are_no_oracle(holders):
     )
 
 
+async def test_round_that_was_released_in_an_earlier_format_has_no_mask_sum(holders, monkeypatch):
+    """The keystreams now start at another counter, so the sum would have other noise."""
+    await holders.release_round(await holders.accept_updates(4))
+    assert (await holders.read_mask_sum()).any()
+    monkeypatch.setattr("fedlap.protocol.job.FORMAT_VERSION", 8)
+    await holders.restart()
+    with pytest.raises(InvalidInputError, match="retired format 7"):
+        await holders.read_mask_sum()
+
+
 async def test_refused_update_stays_refused_and_cannot_be_selected(holders):
     updates = await holders.accept_updates(4)
     payload, contribution = update = holders.create_update(5)
-    query = create_range_query(payload, contribution.digest)
-    assert await holders.send_queries([replace(query, sums=bytes(128)), query]) == ["values", "values"]
+    query = holders.job.create_query(payload, contribution.digest)
+    assert await holders.send_queries(
+        [replace(query, verifier_share=bytes(len(query.verifier_share))), query]
+    ) == ["values", "values"]
     with pytest.raises(ConflictError, match="not accepted"):
         await holders.release_round([*updates, update])
 
@@ -177,14 +189,13 @@ async def test_envelope_of_another_round_or_job_is_refused(holders):
     assert await holders.check_updates([update]) == ["envelope"]
 
 
-async def test_one_credential_has_three_tries_at_the_range_check(holders):
-    updates = [holders.create_update(index, subject="same") for index in range(9)]
-    for payload, _ in updates[5:8]:
-        payload[get_sum_offset(0, holders.job.masking.ring_bits)] ^= 1
+async def test_one_credential_has_further_updates_until_its_first_refusal(holders):
+    updates = [holders.create_update(index, subject="same") for index in range(7)]
+    updates[5][0][get_sum_offset(0, holders.job.masking.ring_bits)] ^= 1
     # The first five stand for a client that loses its directory after each upload.
-    assert await holders.check_updates(updates[:7]) == 5 * ["accepted"] + 2 * ["values"]
+    assert await holders.check_updates(updates[:6]) == 5 * ["accepted"] + ["values"]
     await holders.restart()
-    assert await holders.check_updates(updates[7:]) == ["values", "repeated"]
+    assert await holders.check_updates(updates[6:]) == ["repeated"]
 
 
 async def test_one_credential_counts_once_and_has_a_bounded_record(holders):
@@ -274,7 +285,7 @@ async def test_key_serves_one_descriptor_within_the_policy_and_ends_with_the_job
 
 async def test_repeated_request_opens_no_envelope_again(holders, monkeypatch):
     payload, contribution = holders.create_update(0)
-    query = create_range_query(payload, contribution.digest)
+    query = holders.job.create_query(payload, contribution.digest)
     await holders.send_queries([query])
     monkeypatch.setattr("fedlap.key_holder.workers.tasks.open_envelope", None)
     assert await holders.send_queries([query]) == ["accepted"]

@@ -1,4 +1,4 @@
-"""Under a guarantee, no query makes an honest client's verdict depend on its update."""
+"""No query makes an honest client's verdict depend on its update."""
 
 import dataclasses
 import secrets
@@ -7,13 +7,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.masking.masked_format import FIRST_VALUE_WORD, PREFIX_SIZE_BYTES, MaskedHeader
-from fedlap.aggregation.masking.range_check import (
-    SAMPLE_COUNT,
-    RangeSampler,
-    compute_blinding_deviation,
-    draw_samples,
-)
+from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.norm_check import UpdateSketcher
 from fedlap.protocol.key_holder_messages import UploadHint
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.key_holder.service import run_key_holders
@@ -22,71 +17,65 @@ PARAMETER_COUNT = 2**14
 ZEROS = np.zeros(PARAMETER_COUNT, np.float32)
 
 
-@pytest.fixture(params=[8, 100], ids="epsilon {}".format)
+@pytest.fixture(params=[8, "inf"], ids="epsilon {}".format)
 async def holders(request):
     policy = PrivacyPolicy(min_sum_size=2, max_epsilon=request.param)
     async with run_key_holders(policy, parameter_count=PARAMETER_COUNT) as holders:
         yield holders
 
 
-def create_query(update, seed):
-    """Return the true sums of `update` for a `seed` that the aggregator has chosen."""
+def create_query(holders, update, seed):
+    """Return the true query about `update` for a `seed` that the aggregator has chosen."""
     payload, contribution = update
-    sampler = RangeSampler(bytes(32))
-    sampler.feed(payload[:PREFIX_SIZE_BYTES])
-    sampler.hint = UploadHint(sampler.hint.prefix, seed)
-    sampler.feed(payload[PREFIX_SIZE_BYTES:])
-    return sampler.create_query(contribution.digest)
+    sketcher = UpdateSketcher(holders.job.masking, bytes(32))
+    sketcher.feed(payload)
+    sketcher.hint = UploadHint(bytes(payload[:PREFIX_SIZE_BYTES]), seed)
+    return sketcher.create_query(contribution.digest)
 
 
-def create_aligned_delta(holders, seed):
-    """Return the update with the largest sums for `seed`, from the header of an earlier update."""
-    header = MaskedHeader.parse(holders.create_update(0, ZEROS)[0])
-    draws, indices = draw_samples(header, seed, 0, SAMPLE_COUNT)
-    words = np.bincount(indices - FIRST_VALUE_WORD, np.where(draws & 128, 1, -1), header.value_word_count)
-    positions = holders.job.trained.arrange_for_upload(np.arange(PARAMETER_COUNT), header.stripe_count)
-    delta = ZEROS.copy()
-    delta[positions] = words
-    return delta
-
-
-async def test_update_that_a_model_aligns_with_a_chosen_seed_is_accepted(holders):
-    seed = secrets.token_bytes(16)
-    deltas = 4 * [ZEROS, create_aligned_delta(holders, seed)]
-    queries = [create_query(holders.create_update(index, delta), seed) for index, delta in enumerate(deltas)]
+async def test_any_update_that_a_model_causes_is_accepted_under_a_chosen_seed(holders):
+    seed, indices = secrets.token_bytes(16), np.arange(PARAMETER_COUNT)
+    deltas = [ZEROS, ZEROS + 1, ZEROS + (indices == 0), ZEROS + (indices % 4096 < 256)]
+    updates = [holders.create_update(index, delta.astype(np.float32)) for index, delta in enumerate(deltas)]
+    queries = [create_query(holders, update, seed) for update in updates]
     assert await holders.send_queries(queries) == ["accepted"] * len(deltas)
 
 
-async def test_sums_with_any_offset_are_refused(holders):
-    """An offset that moves the sums to the limit would make the verdict depend on them."""
-    masking, queries = holders.job.masking, []
-    offsets = [1, -1, 2**masking.ring_bits % 2**32 or 2, int(compute_blinding_deviation(masking))]
-    for index in range(32):
-        query = create_query(holders.create_update(index), secrets.token_bytes(16))
-        sums = np.frombuffer(query.sums, "<u4").astype(np.int64)
-        sums[index] += offsets[index % len(offsets)]
-        queries.append(replace(query, sums=sums.astype("<u4").tobytes()))
+async def test_verifier_share_with_any_offset_is_refused(holders):
+    """An offset that moves the norm to the limit would make the verdict depend on it."""
+    queries = []
+    for index, element_index in enumerate((0, 131, 392, 393, 394, 395, 396)):
+        query = create_query(holders, holders.create_update(index), secrets.token_bytes(16))
+        elements = np.frombuffer(query.verifier_share, "<u8").copy()
+        elements[element_index] ^= 1
+        queries.append(replace(query, verifier_share=elements.tobytes()))
     assert await holders.send_queries(queries) == ["values"] * len(queries)
 
 
-async def test_sums_of_another_seed_or_without_their_tags_are_refused(holders):
+async def test_verifier_share_of_another_seed_or_update_or_outside_the_field_is_refused(holders):
     seed, other_seed = secrets.token_bytes(16), secrets.token_bytes(16)
-    first, second, third = (create_query(holders.create_update(index), seed) for index in range(3))
-    queries = [replace(first, seed=other_seed), replace(second, tags=b""), replace(third, tags=first.tags)]
+    first, second, third = (create_query(holders, holders.create_update(index), seed) for index in range(3))
+    queries = [
+        replace(first, seed=other_seed),
+        replace(second, verifier_share=first.verifier_share),
+        replace(third, verifier_share=b"\xff" * len(first.verifier_share)),
+    ]
     assert await holders.send_queries(queries) == ["values"] * len(queries)
 
 
 async def test_envelope_does_not_open_with_a_header_without_its_commitment(holders):
-    query = create_query(holders.create_update(0), bytes(16))
+    query = create_query(holders, holders.create_update(0), bytes(16))
     header = dataclasses.replace(MaskedHeader.parse(query.prefix), commitment="").encode()
     query = replace(query, prefix=header + query.prefix[len(header) :])
     assert await holders.send_queries([query]) == ["envelope"]
 
 
-async def test_credential_has_one_try_at_the_range_check(holders):
+async def test_credential_has_one_try_at_the_norm_check(holders):
     """An honest client is never refused, and each further try would let a harmful one send more."""
-    queries = [create_query(holders.create_update(index, subject="same"), bytes(16)) for index in range(4)]
-    queries[2] = replace(queries[2], tags=b"")
+    queries = [
+        create_query(holders, holders.create_update(index, subject="same"), bytes(16)) for index in range(4)
+    ]
+    queries[2] = replace(queries[2], check_digest="0" * 64)
     assert await holders.send_queries(queries[:3]) == ["accepted", "accepted", "values"]
     await holders.restart()
     assert await holders.send_queries([queries[3], queries[0]]) == ["repeated", "accepted"]

@@ -116,9 +116,9 @@ def test_one_trained_client_gives_the_mean_of_a_cohort_of_its_copies(epsilon):
     slow_norm = 0.5 if descriptor.guarantee else 1.0
     updates = 10 * [CountedUpdate(0, 1, 256, 2**16), CountedUpdate(1, 1, 128, int(2**16 * slow_norm))]
     sampled = updates[0]._replace(norm_factor=cohort_mean.compute_mean_norm_factor(updates))
-    terms = cohort_mean.compute_terms(descriptor, 1, sampled, UPDATE_RMS * signs, 1, bytes(32))
+    terms = cohort_mean.compute_terms(descriptor, 1, sampled, UPDATE_RMS * signs, bytes(32))
 
-    mean = cohort_mean.compute_mean(descriptor, 1, [(terms, 1)], updates, 2.0)
+    mean = cohort_mean.compute_mean(descriptor, 1, [terms], updates, 2.0)
 
     mean, signs = (trained.arrange_for_upload(values, 256) for values in (mean, signs))
     expected = [UPDATE_RMS, UPDATE_RMS]
@@ -131,7 +131,7 @@ def test_one_trained_client_gives_the_mean_of_a_cohort_of_its_copies(epsilon):
     assert (mean * signs).reshape(2, -1).mean(axis=1) == pytest.approx(expected, rel=0.03)
 
 
-def test_harmful_updates_reverse_the_gradient_within_the_range_check_and_the_clamp():
+def test_harmful_updates_reverse_the_gradient_within_the_searched_norm_and_the_clamp():
     job = MaskedJob(2**18, privacy_epsilon=8, fleet_size=400).descriptor
     model, masking = SimpleNamespace(job=job, planned_job=job), job.masking
     delta = np.random.default_rng(0).standard_normal(2**18).astype(np.float32)
@@ -143,8 +143,8 @@ def test_harmful_updates_reverse_the_gradient_within_the_range_check_and_the_cla
 
     dense, sparse = compute_levels("dense", 1 / 40), compute_levels("sparse", 0.5)
     assert dense @ delta < 0 and sparse @ delta < 0
-    expected_rms = masking.clip_level * (2.3 + 3 * masking.noise_multiplier)
-    assert np.sqrt(np.mean(dense**2)) == pytest.approx(expected_rms, rel=0.01)
-    # Each of 20 clients gets 4.4 of 2^18 values past the samples.
-    assert np.count_nonzero(sparse) in (88, 89) and np.abs(delta[sparse != 0]).min() > 3.4
+    assert 1.5 < (rms := np.sqrt(np.mean(dense**2))) / masking.clip_level < 1.7
+    # The 20 sparse clients concentrate the same norm on the values with the largest gradient.
+    assert np.sqrt(np.mean(sparse**2)) == pytest.approx(20 * rms, rel=0.02)
+    assert np.abs(delta[sparse != 0]).min() >= np.abs(delta[sparse == 0]).max()
     assert np.abs(sparse).max() == pytest.approx(compute_sum_limit(masking, 2**18, 40))

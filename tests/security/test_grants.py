@@ -54,7 +54,7 @@ def connect_new_grant(cluster, holders):
 
 
 @pytest.mark.parametrize("is_granted", [False, True])
-async def test_no_command_changes_the_range_check_s_key(tmp_path, is_granted):
+async def test_no_command_changes_the_sample_key(tmp_path, is_granted):
     cluster = tmp_path / "cluster"
     holders = tmp_path / "holders" if is_granted else cluster / "key-holders"
     create_granted_cluster(cluster, holders) if is_granted else provision_cluster(cluster)

@@ -2,12 +2,19 @@
 
 import secrets
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation import create_scheme
+from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
 from fedlap.aggregation.masking.envelope import certify_envelope_key, load_private_key, open_envelope
-from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, PREFIX_SIZE_BYTES
-from fedlap.aggregation.masking.range_check import RangeSampler
+from fedlap.aggregation.masking.masked_format import (
+    FIRST_VALUE_SUM,
+    HEADER_SIZE_BYTES,
+    PREFIX_SIZE_BYTES,
+    MaskedHeader,
+)
+from fedlap.aggregation.masking.norm_check import MaskSketcher, UpdateSketcher
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
 from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
@@ -16,20 +23,16 @@ from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.job import JobSpec, create_descriptor
+from fedlap.protocol.key_holder_messages import UploadHint
 from fedlap.protocol.layout import BlockLayout, ModelLayout, TensorLayout
 from fedlap.protocol.privacy import DEMO_POLICY, FULL_NORM_FACTOR
+from tests.support.forgery import encode_unchecked_words
 
 IDENTITY_KEY = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
 IDENTITY_KEYS = (IDENTITY_KEY.public_key().public_bytes_raw().hex(),)
 ENVELOPE_PRIVATE_KEY = "42" * 32
 BASE_DIGEST = "ab" * 32
 UPDATE_RMS = 1e-3
-
-
-def create_range_query(payload, update_digest):
-    sampler = RangeSampler(secrets.token_bytes(32))
-    sampler.feed(payload)
-    return sampler.create_query(update_digest)
 
 
 def create_allowance(job, rounds=()):
@@ -112,3 +115,27 @@ class MaskedJob:
         return open_envelope(
             bytes(envelope), load_private_key(ENVELOPE_PRIVATE_KEY), self.digest, bytes(header)
         )
+
+    def create_query(self, payload, update_digest="0" * 64, sample_key=None):
+        """Return the query of an aggregator that has `sample_key`, or else a new random one."""
+        sketcher = UpdateSketcher(self.masking, sample_key or secrets.token_bytes(32))
+        sketcher.feed(payload)
+        return sketcher.create_query(update_digest)
+
+    def create_verifier(self, query):
+        content = self.open_envelope(query.prefix)
+        set_index = compute_set_index(self.masking, self.digest, content.credential)
+        hint = UploadHint(query.prefix, query.seed)
+        return MaskSketcher(self.masking, hint, content, set_index).create_verifier()
+
+    def is_accepted(self, payload):
+        """Return the key holders' verdict on the norm of `payload`."""
+        query = self.create_query(payload)
+        return self.create_verifier(query).is_valid(query)
+
+    def forge_update(self, payload, levels, first_sum=FIRST_VALUE_SUM, set_index=0):
+        """Return an update like `payload`, whose unmasked words are `levels` from `first_sum`, and else 0."""
+        header, content = MaskedHeader.parse(payload), self.open_envelope(payload)
+        words = np.zeros(header.sum_count, np.int64)
+        words[first_sum:][: len(levels)] = levels
+        return encode_unchecked_words(self.masking, self.digest, header, content, words, set_index)

@@ -13,7 +13,6 @@ from fedlap.codec.kernels import (
     Buffer,
     Bytes,
     Floats,
-    Integers,
     compile_inline,
     compile_kernel,
     get_address,
@@ -23,7 +22,6 @@ from fedlap.codec.kernels import (
     store_int64,
     view_bytes,
 )
-from fedlap.codec.sampling import gather_word_parts
 
 Words = NDArray[Any]
 
@@ -73,14 +71,6 @@ def pack_words(words: Words, bits: int) -> bytes:
     return output[:size_bytes].tobytes()
 
 
-def gather_words(packed: Buffer, indices: Integers, bits: int) -> NDArray[np.uint32]:
-    """Return the words of `packed` at the flat array `indices`."""
-    array = view_bytes(packed)
-    if indices.min() < 0 or (indices.max() + 1) * bits > 8 * array.size:
-        raise ValueError(f"indices exceed the {array.size} packed bytes")
-    return gather_word_parts(array, 0, indices, bits)
-
-
 @compile_inline
 def _load_pair(address: int, pair: int, bits: int) -> tuple[Any, Any]:
     """Return two words, with arbitrary bits above `bits`. Byte loads at a constant stride vectorise."""
@@ -128,3 +118,10 @@ def add_words(sums: Words, packed: Buffer, bits: int, sign: int = 1) -> None:
     if sums.size % 2 or sums.size * bits > 8 * array.size:
         raise ValueError(f"{array.size} packed bytes do not cover {sums.size} sums in pairs")
     add_packed_words(sums, array, bits, sign)
+
+
+def unpack_words(packed: Buffer, count: int, bits: int) -> Words:
+    """Return the leading `count` words of `packed`. `count` is even."""
+    add_words(words := np.zeros(count, get_word_dtype(bits)), packed, bits)
+    words &= 2**bits - 1
+    return words

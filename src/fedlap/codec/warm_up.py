@@ -15,15 +15,7 @@ from fedlap.codec.heartbeat import record_pauses
 from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.normals import transform_to_normals
 from fedlap.codec.patch import apply_patch, encode_patch
-from fedlap.codec.ring import add_rounded_levels, add_words, gather_words, pack_words
-from fedlap.codec.sampling import (
-    add_candidate_samples,
-    add_piece_samples,
-    add_samples,
-    add_to_buckets,
-    combine_draws,
-    locate_samples,
-)
+from fedlap.codec.ring import add_rounded_levels, add_words, pack_words
 from fedlap.codec.stream_calls import repeat_stream_call
 from fedlap.codec.sum_packing import add_packed_sums, pack_sums
 from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
@@ -56,18 +48,9 @@ def compile_kernels() -> None:
     for words in (np.zeros(2, np.uint16), np.zeros(2, np.uint32)):
         packed = pack_words(words, 12)
         add_words(words, packed, 12)
-        add_candidate_samples(
-            np.zeros((1, 64, 2), np.uint32), np.zeros((2, 1), np.uint32), words, words, 0, 1, False
-        )
-        add_to_buckets(np.zeros(1, np.uint32), np.zeros(2, np.uint16), words)
         zero, values = np.float32(0), view_read_only(np.zeros(2), np.float32)
         add_rounded_levels(words, values, np.zeros(2, np.uint16), zero, zero)
     transform_to_normals(np.zeros(3, np.uint64), np.empty(2))
-    draws = np.zeros(1, np.uint32)
-    add_samples(
-        draws, combine_draws(draws, draws, 1, False), gather_words(packed, locate_samples(draws, 0, 1, 1), 12)
-    )
-    add_piece_samples(draws, draws, chunk, 0, 0, 1, 12)
     block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
     add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
     for tensor_type in KERNEL_TYPES:

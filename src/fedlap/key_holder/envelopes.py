@@ -20,7 +20,7 @@ from fedlap.key_holder.workers.tasks import (
 from fedlap.key_holder.workers.transports import Worker
 from fedlap.protocol.errors import OverloadedError, UnauthenticatedError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import MAX_QUERIES_PER_REQUEST, RangeQuery, UploadHint, Verdict
+from fedlap.protocol.key_holder_messages import MAX_QUERIES_PER_REQUEST, NormQuery, UploadHint, Verdict
 from fedlap.security.tokens import TokenVerifier
 
 MAX_QUEUE_SECONDS = 4.0
@@ -31,7 +31,7 @@ _MAX_SURPLUS_COUNT = 8 * MAX_QUERIES_PER_REQUEST
 _COST_PER_ENVELOPE = 1e-3
 _COST_PER_WORD = 1.2e-9
 
-_Envelope = UploadHint | RangeQuery
+_Envelope = UploadHint | NormQuery
 
 
 def estimate_envelope_cost(descriptor: JobDescriptor, round_number: int) -> float:
@@ -92,7 +92,7 @@ class EnvelopeChecker:
             min(max(wait_seconds / 2, _MIN_RETRY_SECONDS), MAX_QUEUE_SECONDS),
         )
 
-    async def wait_for_envelopes(self, queries: Sequence[RangeQuery], timeout_seconds: float | None) -> None:
+    async def wait_for_envelopes(self, queries: Sequence[NormQuery], timeout_seconds: float | None) -> None:
         """Wait for those of `queries` that are queued."""
         keys = list(map(_compute_key, queries))
 
@@ -103,10 +103,10 @@ class EnvelopeChecker:
 
         await self._pool.changed.wait_until(are_opened, timeout_seconds)
 
-    def can_check(self, query: RangeQuery) -> bool:
+    def can_check(self, query: NormQuery) -> bool:
         return self._has_result(_compute_key(query))
 
-    def check_envelope(self, query: RangeQuery) -> CheckedEnvelope | None:
+    def check_envelope(self, query: NormQuery) -> CheckedEnvelope | None:
         """None stands for an invalid envelope. A verdict must stay secret until a RoundLedger admits it."""
         opened = self._opened.get(key := _compute_key(query)) or self._surplus.get(key)
         if opened is None or not self._is_credential_valid(opened):
@@ -123,7 +123,7 @@ class EnvelopeChecker:
             set_index=opened.mask.set_index,
         )
 
-    def discard_verifier(self, query: RangeQuery, recorded_verdict: Verdict) -> None:
+    def discard_verifier(self, query: NormQuery, recorded_verdict: Verdict) -> None:
         """The verifier takes most of an envelope's memory."""
         if opened := self._opened.get(key := _compute_key(query)):
             self._opened[key] = opened._replace(verifier=recorded_verdict)

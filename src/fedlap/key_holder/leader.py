@@ -358,6 +358,8 @@ class KeyHolderLeader:
         job = await self._get_job(request.round)
         released = await self.store.load_released_round(job, number)
         descriptor = await self.rounds.load_descriptor(job)
+        if descriptor.is_retired:  # Its masks and noise had other offsets, so this would be a second release.
+            raise InvalidInputError(f"job {job.job_id} has the retired format {descriptor.format_version}")
         sum_count = MaskedScheme(descriptor, digest).count_sums(descriptor.count_parameters(number))
         if not request.start < request.stop <= min(sum_count, request.start + api.MAX_MASK_SUM_COUNT):
             raise InvalidInputError(f"[{request.start}, {request.stop}) is not a range of {sum_count} sums")

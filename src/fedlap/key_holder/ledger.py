@@ -14,10 +14,6 @@ from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import CheckResult, Release, Verdict
 from fedlap.protocol.manifest import Contribution
 
-# Each refusal is another try at the range check.
-MAX_REFUSALS_PER_CREDENTIAL = 3
-# Under a guarantee an honest client has verified its sums, and a harmful one can search for a commitment.
-MAX_REFUSALS_WITH_GUARANTEE = 1
 # This bounds the record. An honest client needs another envelope after a resync or the loss of its directory.
 MAX_ENVELOPES_PER_CREDENTIAL = 32
 
@@ -54,10 +50,8 @@ class RoundLedger:
         self.costs: dict[str, float] = {}
         """By subject."""
         self._paid_norm_factors: dict[str, int] = {}
-        self._refusal_counts: Counter[str] = Counter()
-        self._max_refusal_count = (
-            MAX_REFUSALS_WITH_GUARANTEE if descriptor.guarantee else MAX_REFUSALS_PER_CREDENTIAL
-        )
+        self._refused_subjects: set[str] = set()
+        """An honest client's update is never refused, so a subject gets no second try in the round."""
 
     def add_envelopes(self, envelopes: Iterable[CheckedEnvelope]) -> None:
         for envelope in envelopes:
@@ -66,7 +60,8 @@ class RoundLedger:
             self.costs[envelope.subject] = max(envelope.cost, self.costs.get(envelope.subject, 0.0))
             if not self.is_paid(envelope):
                 self._paid_norm_factors[envelope.subject] = envelope.header.norm_factor
-            self._refusal_counts[envelope.subject] += envelope.verdict != "accepted"
+            if envelope.verdict != "accepted":
+                self._refused_subjects.add(envelope.subject)
 
     def is_paid(self, envelope: CheckedEnvelope) -> bool:
         """Return whether the subject has a recorded envelope of at least this norm."""
@@ -83,10 +78,7 @@ class RoundLedger:
             return CheckResult("envelope")
         if envelope.envelope_digest not in self.envelopes:
             envelope_count = self.envelope_counts[envelope.subject]
-            if (
-                envelope_count >= MAX_ENVELOPES_PER_CREDENTIAL
-                or self._refusal_counts[envelope.subject] >= self._max_refusal_count
-            ):
+            if envelope_count >= MAX_ENVELOPES_PER_CREDENTIAL or envelope.subject in self._refused_subjects:
                 return CheckResult("repeated")
             if not self.is_paid(envelope) and envelope.subject not in charged_subjects:
                 return CheckResult("budget")

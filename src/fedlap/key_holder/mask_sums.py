@@ -7,7 +7,6 @@ import numpy as np
 
 from fedlap.aggregation.evaluation.evaluation_sets import list_withheld_sums
 from fedlap.aggregation.masking.keystream import KeystreamReader
-from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT
 from fedlap.aggregation.privacy.noise import generate_noise
 from fedlap.codec.ring import Words, add_words, get_word_dtype
 from fedlap.protocol.job import JobDescriptor
@@ -50,7 +49,7 @@ def add_masks(sums: Words, start: int, masks: Iterable[Mask], sign: int = 1) -> 
             chunk = sums[first - start :][:_CHUNK_SIZE]
             for mask, reader in readers:
                 if (part := chunk[: max(mask.sum_count - first, 0)]).size:
-                    reader.read_bytes((BLINDING_WORD_COUNT + first) * sums.itemsize, buffer[: part.nbytes])
+                    reader.read_bytes(first * sums.itemsize, buffer[: part.nbytes])
                     add_words(part, buffer, 8 * sums.itemsize, sign)
 
 

@@ -9,7 +9,7 @@ from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.cdn import CdnAccess
 from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds, SiteName
 from fedlap.protocol.errors import ForbiddenError
-from fedlap.protocol.job import FORMAT_VERSION, FULL_CHECK_FORMAT_VERSION
+from fedlap.protocol.job import FORMAT_VERSION
 from fedlap.protocol.privacy import BudgetReport
 
 CHECK_IN_PATH = "/v1/check-in"
@@ -103,7 +103,7 @@ class CheckIn(Message, frozen=True):
     wait_seconds: Seconds = 0.0
     """Longest time to hold the request, capped at 25 s."""
     attributes: Attributes = msgspec.field(default_factory=dict)
-    """Facts about the device, never derived from its chats. `release` is the client's version."""
+    """Facts about the device, never derived from its chats. They include `release` and the capabilities."""
     task_end_seconds: Seconds | None = None
     """Time from this request until the system ends the client's task, if that is known."""
     declined_job_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_OTHER_JOB_COUNT)] = ()
@@ -114,9 +114,9 @@ class CheckIn(Message, frozen=True):
     """contributed_rounds of other jobs than job_id."""
     # A value from a factory is always encoded.
     format_version: int = msgspec.field(default_factory=lambda: FORMAT_VERSION)
-    """5. A request with another format, or none, is never invited."""
-    max_job_format: int = msgspec.field(default_factory=lambda: FULL_CHECK_FORMAT_VERSION)
-    """The client is not invited to a job with a higher format_version. A request without it has 5."""
+    """7. A request with another format, or none, is never invited."""
+    max_job_format: int = FORMAT_VERSION
+    """Ignored."""
 
     @property
     def is_job_declined(self) -> bool:
@@ -138,7 +138,6 @@ class CheckIn(Message, frozen=True):
             task_end_seconds=self.task_end_seconds,
             declined_job_ids=declined_ids,
             other_job_rounds=rounds,
-            max_job_format=self.max_job_format,
         )
 
 

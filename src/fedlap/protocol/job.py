@@ -24,10 +24,8 @@ from fedlap.protocol.privacy import (
 
 UploadBits = Literal[2, 4, 8, 16]
 
-FORMAT_VERSION: Final = 5
-"""Of the clients' messages, and the lowest one of a job that runs. A masked update has that of its job."""
-FULL_CHECK_FORMAT_VERSION: Final = 6
-"""Of a private job whose range check sums every word. Clients of release 0.5.0 cannot take part in it."""
+FORMAT_VERSION: Final = 7
+"""Of the clients' messages and updates, and of every job that runs. A new feature gets a capability."""
 MAX_ROUNDS = 10_000
 MAX_CLIENTS_PER_ROUND = 50_000
 MAX_UPDATE_WEIGHT = 65_536
@@ -102,8 +100,6 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Clients that will take part: more need less noise. None is the number that is enrolled."""
     update_rms: _Rate | None = None
     """RMS of a typical update, near which masked updates are clipped. None derives it for Adam."""
-    range_check: Literal["full", "sampled"] | msgspec.UnsetType = msgspec.UNSET
-    """Of a private job. "sampled" admits clients of release 0.5.0, but misses a few huge values."""
     eligibility: Eligibility = msgspec.field(default_factory=dict)
     """Only clients whose attributes meet every condition are invited."""
     priority: Annotated[float, msgspec.Meta(ge=0.01, le=100)] = 1.0
@@ -160,8 +156,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
 class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     """The immutable definition of a job. Its digest is the parent of version 0's manifest."""
 
-    format_version: Literal[1, 2, 3, 4, 5, 6] = 1
-    """FORMAT_VERSION or FULL_CHECK_FORMAT_VERSION in a new job. See is_retired for the others."""
+    format_version: Literal[1, 2, 3, 4, 5, 6, 7] = 1
+    """FORMAT_VERSION in a new job. See is_retired for the others."""
     job_id: Identifier
     spec: JobSpec
     layout: ModelLayout
@@ -201,6 +197,11 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     def is_retired(self) -> bool:
         """A job of an earlier format does not run. Its versions can be exported and continued."""
         return self.format_version < FORMAT_VERSION
+
+    @property
+    def predates_format_5(self) -> bool:
+        """Such a job has another privacy statement, and the ledger has no entries for its rounds."""
+        return self.format_version < 5
 
     @property
     def has_unaccounted_masking(self) -> bool:

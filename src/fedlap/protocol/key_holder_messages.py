@@ -29,7 +29,7 @@ MAX_QUERIES_PER_REQUEST = 1024
 MAX_MASK_SUM_COUNT = 2**23
 
 Verdict = Literal["accepted", "envelope", "values", "repeated", "budget"]
-"""Refusals: the envelope, its header or its credential is invalid; the range check failed; the envelope
+"""Refusals: the envelope, its header or its credential is invalid; the norm check failed; the envelope
 was checked with another update, or the credential has too many; the client's budget is spent."""
 
 
@@ -110,8 +110,6 @@ class PolicyReply(Message, frozen=True):
     """The key holders' directory is inside the cluster's, or was written before this was recorded."""
     costs: FleetCosts = FleetCosts()
     """The coordinators add them."""
-    full_check: "PolicyReply | None" = None
-    """The reply for a job of format 6, if a client that has checked in cannot read that format."""
 
 
 class CredentialSummary(Message, frozen=True):
@@ -189,25 +187,24 @@ _Seed = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 
 
 class UploadHint(Message, frozen=True):
-    """An upload has begun, so its mask can be sampled and summed ahead. A hint gets no answer."""
+    """An upload has begun, so its mask can be sketched and summed ahead. A hint gets no answer."""
 
     prefix: _Prefix
     seed: _Seed
 
 
-class RangeQuery(Message, frozen=True):
+class NormQuery(Message, frozen=True):
     update_digest: Digest
     prefix: _Prefix
     seed: _Seed
-    sums: Annotated[bytes, msgspec.Meta(min_length=128, max_length=128)]
+    verifier_share: Annotated[bytes, msgspec.Meta(min_length=3176, max_length=3176)]
+    """The aggregator's, for the points and coefficients that `seed` gives."""
     check_digest: Digest
-    tags: Annotated[bytes, msgspec.Meta(max_length=128)] = b""
-    """The client's tags of `sums`, if the update has a commitment."""
 
 
 class CheckRequest(Message, frozen=True):
     round: RoundReference
-    queries: Annotated[tuple[RangeQuery, ...], msgspec.Meta(max_length=MAX_QUERIES_PER_REQUEST)]
+    queries: Annotated[tuple[NormQuery, ...], msgspec.Meta(max_length=MAX_QUERIES_PER_REQUEST)]
     hints: Annotated[tuple[UploadHint, ...], msgspec.Meta(max_length=MAX_QUERIES_PER_REQUEST)] = ()
     max_wait_seconds: Seconds | None = None
     """For the masks of `queries`. Those that take longer stay in the key holders' queue."""

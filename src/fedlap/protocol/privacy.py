@@ -10,7 +10,6 @@ from fedlap.protocol.encoding import Count, Message
 from fedlap.protocol.periods import PeriodLength
 
 STRIPE_COUNT = 256
-SUM_GROUP_SIZE: Final = 4
 MAX_EVALUATION_SET_COUNT: Final = 3
 MAX_GAIN_CLIP = 4.0
 PRIVACY_DELTA = 1e-6
@@ -202,6 +201,8 @@ class MaskingParameters(msgspec.Struct, frozen=True, kw_only=True):
     """Limit on a client's loss difference in a "total" evaluation, in nats."""
     operator_holds_keys: bool = False
     """Neither the masks nor the noise then protect against the operator."""
+    sample_key_fingerprint: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """An aggregator with another sample_key refuses the job. Clients ignore it."""
 
     def __post_init__(self) -> None:
         if self.min_stripes > self.max_stripes:

@@ -52,9 +52,9 @@ class RehearsalSettings(msgspec.Struct, frozen=True, kw_only=True):
     link_mbit_s: Annotated[float, msgspec.Meta(ge=0.01, le=1e5)] = 10.0
     """Download rate of the median phone."""
     harmful_share: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.0
-    """Harmful updates per honest one. They reverse a client's gradient, as far as the range check permits."""
+    """Harmful updates per honest one. They reverse a client's gradient, at the norm that a search passes."""
     harmful_update: Literal["dense", "sparse"] = "dense"
-    """A sparse one has a few huge values, which the range check of a masked job may not sample."""
+    """A sparse one concentrates its norm on a few values."""
 
 
 class RunSettings(NamedTuple):

@@ -12,8 +12,7 @@ from fedlap.aggregation.evaluation.estimates import (
     compute_square_deviation,
 )
 from fedlap.aggregation.evaluation.statistics import COMPARISON_AMPLITUDES
-from fedlap.aggregation.masking.masked_format import BLINDING_WORD_COUNT
-from fedlap.aggregation.masking.range_check import compute_max_sum_rms
+from fedlap.aggregation.proof.limits import compute_max_statistics_norm
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import MAX_EVALUATION_SET_COUNT, MaskingParameters
 from fedlap.protocol.statistics import ComparisonResult, RoundStatistics, StatisticsFields
@@ -94,8 +93,8 @@ def estimate_comparison(
 
 
 def _compute_forger_weight(masking: MaskingParameters, mean: float) -> float:
-    """Return the clients at the clip that the largest words which pass the range check are worth."""
-    norm = math.sqrt(BLINDING_WORD_COUNT) * compute_max_sum_rms(masking)
+    """Return the clients at the clip that the largest words which pass the norm proof are worth."""
+    norm = compute_max_statistics_norm(masking)
     if masking.guarantee is None:
         return norm * math.hypot(1 / 4, mean / 4)  # The highest word of either field is 4 at its limit.
     amplitudes, unit = COMPARISON_AMPLITUDES, masking.max_level // 8

@@ -50,7 +50,7 @@ def list_set_digests(summed_words: Words, ring_bits: int) -> list[str]:
 
 
 def compute_query_digest(summed_words: Words, ring_bits: int, set_digests: Sequence[str]) -> str:
-    """Return RangeQuery.check_digest.
+    """Return NormQuery.check_digest.
 
     The key holders compute it from the mask, with the digest of the client's own set from the envelope.
     So every other digest is refused, and no verdict shows an aggregator which set that is.

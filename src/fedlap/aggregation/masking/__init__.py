@@ -1,1 +1,1 @@
-"""Secure aggregation: masked updates, the envelopes of their seeds, and the range check."""
+"""Secure aggregation: masks, envelopes, the format of a masked update, and its norm check."""

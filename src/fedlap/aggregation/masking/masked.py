@@ -12,6 +12,7 @@ from fedlap.aggregation.masking import masked_format as layout
 from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
 from fedlap.aggregation.privacy.noise import compute_max_deviation
+from fedlap.aggregation.proof.norm_proof import PROOF_SIZE_BYTES
 from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.aggregation.schemes.update_hash import UpdateHash
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
@@ -51,14 +52,14 @@ def count_released_stripes(contributions: Collection[Contribution], min_sum_size
 def compute_sum_limit(masking: MaskingParameters, parameter_count: int, update_count: float) -> float:
     """Return the levels to which a value's sum is clamped. See journal/harmful-clients.md.
 
-    A word that the range check does not sample can have any size, so this alone bounds its harm.
+    The norm proof lets one value have the whole norm of an update, so this bounds the harm to that value.
     """
     noise_limit = math.ceil(_CLAMPED_NOISE_DEVIATIONS * compute_max_deviation(masking, parameter_count))
     return math.sqrt((update_count * masking.max_level) ** 2 + noise_limit**2)
 
 
 class _MaskedValidator:
-    """Checks the header, the size and the commitment. The values are the subject of the range check."""
+    """Checks the header, the size and the commitment. The values are the subject of the norm check."""
 
     def __init__(self, job: JobDescriptor, terms: UpdateTerms, size_bytes: int, sum_count: int) -> None:
         self._job = job
@@ -75,7 +76,7 @@ class _MaskedValidator:
             return 0
         if self._received_bytes == self._size_bytes:
             return self._sum_count  # It adds nothing to the stripes that it lacks.
-        stop = min(self._received_bytes, header.tag_table_offset)
+        stop = min(self._received_bytes, header.proof_offset)
         return max(stop - get_sum_offset(0, header.ring_bits), 0) * 8 // header.ring_bits
 
     def feed(self, data: Buffer) -> None:
@@ -90,7 +91,7 @@ class _MaskedValidator:
     def create_contribution(self, client_id: str, update_hash: UpdateHash) -> Contribution:
         if (header := self._header) is None or self._received_bytes < self._size_bytes:
             raise InvalidUpdateError("size", f"update ends before its declared {self._size_bytes} bytes")
-        if header.commitment and header.commitment != update_hash.commitment:
+        if header.commitment != update_hash.commitment:
             raise InvalidUpdateError("values", "the words do not match the header's commitment")
         return Contribution(
             client_id=client_id,
@@ -124,14 +125,13 @@ class MaskedScheme:
         widths = np.linspace(masking.max_stripes, masking.min_stripes, _MAX_WIDTH_COUNT)
         self.widths = tuple(dict.fromkeys(round(width) for width in widths))
         self.sum_dtype = get_word_dtype(masking.ring_bits)
-        self._tag_table_size_bytes = layout.TAG_TABLE_SIZE_BYTES if masking.guarantee else 0
 
     def get_bits(self, width: int) -> float:
         return self._masking.ring_bits * width / STRIPE_COUNT
 
     def compute_update_size(self, parameter_count: int, width: int) -> int:
         sum_count = layout.count_summed_words(parameter_count, width)
-        return get_sum_offset(sum_count, self._masking.ring_bits) + self._tag_table_size_bytes
+        return get_sum_offset(sum_count, self._masking.ring_bits) + PROOF_SIZE_BYTES
 
     def count_sums(self, parameter_count: int) -> int:
         return layout.count_summed_words(parameter_count, self._masking.max_stripes)

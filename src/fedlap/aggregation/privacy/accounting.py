@@ -101,7 +101,7 @@ def compute_affordable_norm(
 def compute_job_cost(job: JobDescriptor, charged: RoundRanges, last_round: int) -> float:
     """Return a bound on the cost of the sorted, disjoint `charged` rounds up to `last_round`.
 
-    It is what a retired job charged: the full norm, with statistics that repeat like the values.
+    It is what formats before 5 charged: the full norm, with statistics that repeat like the values.
     """
     if (guarantee := job.guarantee) is None:
         return math.inf

@@ -5,6 +5,8 @@ from collections.abc import Iterable
 
 from fedlap.aggregation.masking.envelope import is_envelope_key_certified
 from fedlap.aggregation.privacy.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
+from fedlap.aggregation.proof.limits import find_limit_violation
+from fedlap.protocol.attributes import list_missing_capabilities
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.periods import EXAMPLE_NAMES, parse_period
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -21,6 +23,8 @@ def find_policy_violation(
     """Return why `policy` forbids `job`. The epsilon holds only for a client that also keeps its budget."""
     if job.is_retired:
         return f"the job has format {job.format_version}: continue it with `job submit JOB_FILE --from JOB`"
+    if missing_names := list_missing_capabilities(job.spec.eligibility):
+        return f"the job requires the capability {missing_names[0]}, which this release lacks"
     if job.comparison and not (
         job.masking and job.spec.rounds == 1 and len(job.comparison.baseline_blocks) == len(job.layout.blocks)
     ):
@@ -67,7 +71,7 @@ def find_period_violation(job: JobDescriptor, policy: PrivacyPolicy) -> str | No
 
 
 def _find_mechanism_violation(job: JobDescriptor) -> str | None:
-    """Check what the accounting and the sampler assume."""
+    """Check what the accounting, the sampler and the norm proof assume."""
     masking, block_count = job.get_masking(), len(job.layout.blocks)
     first_pass = job.schedule[:block_count]
     if (
@@ -78,9 +82,10 @@ def _find_mechanism_violation(job: JobDescriptor) -> str | None:
         return "the job's schedule does not repeat one order of the blocks"
     if masking.max_level > _MAX_LEVEL_PER_CLIP_LEVEL * masking.clip_level:
         return f"the job's max_level exceeds {_MAX_LEVEL_PER_CLIP_LEVEL} x clip_level"
-    deviation = compute_max_deviation(masking, max(block.parameter_count for block in job.layout.blocks))
+    parameter_count = max(block.parameter_count for block in job.layout.blocks)
+    deviation = compute_max_deviation(masking, parameter_count)
     if deviation > MAX_DEVIATION or MAX_NOISE_DEVIATIONS * deviation >= 2 ** (masking.ring_bits - 1):
         return (
             f"the job's noise of deviation {deviation:.3g} is too large for ring_bits = {masking.ring_bits}"
         )
-    return None
+    return find_limit_violation(masking, parameter_count)

@@ -52,14 +52,14 @@ class NormLimits(NamedTuple):
             ((math.isqrt(self.statistics_square) >> self.dropped_bits) + _STATISTICS_ROUNDING_MARGIN) ** 2,
         )
 
-    @property
-    def max_accepted_norms(self) -> tuple[float, float]:
-        """The L2 norms of the values and of the statistics up to which a proof passes, without a search."""
-        sketch_norm, statistics_norm = (math.sqrt(limit) for limit in self.circuit_limits)
-        if self.dropped_bits:  # A client can choose the dropped bits of its statistics.
-            statistics_norm += _STATISTICS_ROUNDING_MARGIN
-        unit = 2**self.dropped_bits
-        return unit * sketch_norm / math.sqrt(REPETITION_COUNT), unit * statistics_norm
+    def compute_searched_norm(self, cancelled_count: int = 0) -> float:
+        """Return the L2 norm of values that pass if they cancel in `cancelled_count` of the repetitions.
+
+        Two equal values cancel in one repetition of 8,318, so a client can search for such a prefix.
+        """
+        return math.sqrt(
+            (self.circuit_limits[0] << 2 * self.dropped_bits) / (REPETITION_COUNT - cancelled_count)
+        )
 
 
 def compute_norm_limits(
@@ -81,6 +81,14 @@ def compute_norm_limits(
         _NOISY_STATISTICS_LIMIT * (max_level // 8) ** 2 if masking.guarantee else _EXACT_STATISTICS_LIMIT
     )
     return NormLimits(masking.ring_bits, norm, deviation, sketch_square, statistics_square)
+
+
+def compute_max_statistics_norm(masking: MaskingParameters) -> float:
+    """Return the largest L2 norm of statistics words that have a proof. No search raises it."""
+    limits = compute_norm_limits(masking, parameter_count=1, stripe_count=1)
+    # A client can choose the dropped bits.
+    margin = _STATISTICS_ROUNDING_MARGIN if limits.dropped_bits else 0
+    return (math.sqrt(limits.circuit_limits[1]) + margin) * (1 << limits.dropped_bits)
 
 
 def find_limit_violation(masking: MaskingParameters, parameter_count: int) -> str | None:

@@ -22,7 +22,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedlap.aggregation.masking.keystream import SEED_SIZE_BYTES, Keystream
+from fedlap.aggregation.masking.keystream import SEED_SIZE_BYTES, KeystreamReader
 from fedlap.aggregation.proof.limits import NormLimits
 from fedlap.aggregation.proof.polynomials import (
     compute_gadget_polynomial,
@@ -67,7 +67,7 @@ class _Wires(NamedTuple):
     square_sums: tuple[int, ...]
 
 
-def _read_elements(keystream: Keystream, count: int) -> Elements:
+def _read_elements(keystream: KeystreamReader, count: int) -> Elements:
     elements = np.empty(0, np.uint64)
     while elements.size < count:
         words = keystream.fill_array(np.empty(count - elements.size, np.uint64))
@@ -75,11 +75,11 @@ def _read_elements(keystream: Keystream, count: int) -> Elements:
     return elements
 
 
-def _create_key_holder_stream(mask_seed: bytes, prefix: bytes) -> Keystream:
-    return Keystream(hmac.digest(mask_seed, b"fedlap proof 1" + prefix, "sha256")[:SEED_SIZE_BYTES])
+def _create_key_holder_stream(mask_seed: bytes, prefix: bytes) -> KeystreamReader:
+    return KeystreamReader(hmac.digest(mask_seed, b"fedlap proof 1" + prefix, "sha256")[:SEED_SIZE_BYTES])
 
 
-def _create_wires(limits: NormLimits, sums: CheckedSums, keystream: Keystream, is_mask: bool) -> _Wires:
+def _create_wires(limits: NormLimits, sums: CheckedSums, keystream: KeystreamReader, is_mask: bool) -> _Wires:
     seeds, shift = _read_elements(keystream, _WIRE_SEED_COUNT), limits.dropped_bits
     products = np.zeros((_ROW_COUNT, _COLUMN_COUNT), np.uint64)
     products[0] = seeds[1:]
@@ -117,7 +117,7 @@ def create_proof(
 ) -> bytes:
     """Return the aggregator's share of the proof. `proof_seed` is random, and secret from the key holders."""
     key_holder_stream = _create_key_holder_stream(mask_seed, prefix)
-    left = _create_wires(limits, word_sums, Keystream(proof_seed), is_mask=False)
+    left = _create_wires(limits, word_sums, KeystreamReader(proof_seed), is_mask=False)
     right = _create_wires(limits, mask_sums, key_holder_stream, is_mask=True)
     product_polynomial = compute_gadget_polynomial(left.products, right.products)
     terms = (left.square_sums, right.square_sums, _sum_calls(product_polynomial))
@@ -138,7 +138,7 @@ def _parse_elements(data: bytes, count: int) -> Elements | None:
     return elements if (elements < MODULUS).all() else None
 
 
-def _read_query_point(keystream: Keystream) -> int:
+def _read_query_point(keystream: KeystreamReader) -> int:
     """At a root of unity the wire seeds have no effect, so the wires' values would reveal the update."""
     while pow(point := int(_read_elements(keystream, 1)[0]), _ROW_COUNT, MODULUS) == 1:
         pass
@@ -153,7 +153,7 @@ def _query_proof_share(
     Those are the product polynomial at the first point, the bit wire and the bit polynomial at the second,
     and a random combination of the circuit's outputs, which are all zero in a valid proof.
     """
-    keystream = Keystream(query_seed)
+    keystream = KeystreamReader(query_seed)
     product_point, bit_point = _read_query_point(keystream), _read_query_point(keystream)
     product_polynomial, bit_polynomial = (
         share[:_BIT_POLYNOMIAL_START],
@@ -182,7 +182,7 @@ def compute_aggregator_share(
     """
     if (share := _parse_elements(proof[SEED_SIZE_BYTES:], _PROOF_ELEMENT_COUNT)) is None:
         return None
-    wires = _create_wires(limits, word_sums, Keystream(proof[:SEED_SIZE_BYTES]), is_mask=False)
+    wires = _create_wires(limits, word_sums, KeystreamReader(proof[:SEED_SIZE_BYTES]), is_mask=False)
     return _query_proof_share(wires, share, (0, 0), query_seed)
 
 

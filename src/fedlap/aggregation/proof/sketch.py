@@ -12,7 +12,7 @@ sketch of the masked words minus that of the mask is linear in the update.
 
 import numpy as np
 
-from fedlap.aggregation.masking.keystream import Keystream
+from fedlap.aggregation.masking.keystream import KeystreamReader
 from fedlap.codec.kernels import Buffer, Bytes, view_bytes
 from fedlap.codec.ring import Words, get_word_dtype
 from fedlap.codec.sketch_kernel import (
@@ -33,7 +33,7 @@ class Sketch:
     """Reads packed words of `bits` bits in order, in pieces of any size. Whole groups are not copied."""
 
     def __init__(self, challenge: bytes, bits: int) -> None:
-        self._keystream = Keystream(challenge)
+        self._keystream = KeystreamReader(challenge)
         self._bits = bits
         self._group_size_bytes = GROUP_WORD_COUNT * bits // 8
         self._sums = np.zeros((REPETITION_COUNT, PADDED_BUCKET_COUNT), get_word_dtype(bits))

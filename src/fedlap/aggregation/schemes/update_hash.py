@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, TAG_TABLE_SIZE_BYTES
+from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES
+from fedlap.aggregation.proof.norm_proof import PROOF_SIZE_BYTES
 from fedlap.codec.kernels import Buffer, view_bytes
 
 LEAF_SIZE_BYTES = 2**17
@@ -17,7 +18,7 @@ class UpdateHash(NamedTuple):
     digest: str
     """Of all leaves. It names the update."""
     commitment: str
-    """Of the leaves between the prefix and the tag table, both of which depend on it."""
+    """Of the leaves between the prefix and the proof, both of which depend on it."""
 
 
 class Leaf(NamedTuple):
@@ -35,7 +36,7 @@ class UpdateHasher:
         self.leaves: list[Leaf] = []
         """They cover the bytes that were fed, so the last one may be incomplete."""
         self._size_bytes = size_bytes
-        self._words = range(PREFIX_SIZE_BYTES, size_bytes - TAG_TABLE_SIZE_BYTES)
+        self._words = range(PREFIX_SIZE_BYTES, size_bytes - PROOF_SIZE_BYTES)
         stops = {*range(0, size_bytes, LEAF_SIZE_BYTES), self._words.start, self._words.stop, size_bytes}
         self._leaf_stops = iter(sorted(stop for stop in stops if 0 < stop <= size_bytes))
         self._leaf_range = 0, next(self._leaf_stops, 0)

@@ -6,7 +6,7 @@ from fedlap.aggregation.privacy.policy import find_period_violation, find_policy
 from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking, require_min_sum_size
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import FULL_CHECK_FORMAT_VERSION, JobDescriptor, create_schedule
+from fedlap.protocol.job import JobDescriptor, create_schedule
 from fedlap.protocol.key_holder_messages import PolicyReply
 from fedlap.protocol.privacy import PrivacyPolicy
 
@@ -31,7 +31,9 @@ def plan_job(
             )
         return job
     if job.spec.secure_aggregation:
-        job = _plan_masked_job(job, reply, origin)
+        job = add_masking(
+            job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys, reply.costs
+        )
         _require_decodable(job)
         return job
     if violation := find_policy_violation(job, reply.policy, ()):
@@ -40,24 +42,6 @@ def plan_job(
         )
     require_min_sum_size(job, reply.policy)
     return replace(job, min_updates=max(job.min_updates, reply.policy.min_sum_size))
-
-
-def _plan_masked_job(job: JobDescriptor, reply: PolicyReply, origin: JobDescriptor | None) -> JobDescriptor:
-    """Plan for the clients that can read the job's format, which follows from a first plan for all.
-
-    A stated fleet_size can include clients that are yet to be upgraded, so their costs count too.
-    """
-    planned = add_masking(
-        job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys, reply.costs
-    )
-    if reply.full_check is None or job.spec.fleet_size or planned.format_version < FULL_CHECK_FORMAT_VERSION:
-        return planned
-    if not reply.full_check.enrolled_count:
-        raise InvalidInputError(
-            f"no eligible client that has checked in can read a job of format {planned.format_version}: "
-            'upgrade the clients, or set range_check = "sampled"'
-        )
-    return _plan_masked_job(job, reply.full_check, origin)
 
 
 def _continue_schedule(job: JobDescriptor, origin: JobDescriptor, version: int) -> JobDescriptor:

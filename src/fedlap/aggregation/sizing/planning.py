@@ -1,22 +1,18 @@
 """Derives a job's masking parameters from its settings and the policy. See journal/masking-parameters.md."""
 
+import bisect
 import math
 
 import msgspec
 from msgspec.structs import replace
 
-from fedlap.aggregation.masking.masked_format import (
-    FIRST_VALUE_SUM,
-    compute_bucket_factor,
-    count_summed_words,
-)
-from fedlap.aggregation.masking.range_check import compute_min_half_ring
 from fedlap.aggregation.privacy.budget import plan_guarantee
 from fedlap.aggregation.privacy.noise import MAX_NOISE_DEVIATIONS, compute_max_deviation
 from fedlap.aggregation.privacy.policy import MAX_DEVIATION
+from fedlap.aggregation.proof.limits import CLIP_LEVEL_STEPS, MAX_CLIP_LEVEL, find_limit_violation
 from fedlap.aggregation.sizing import tuning
 from fedlap.protocol.errors import InvalidInputError
-from fedlap.protocol.job import FORMAT_VERSION, FULL_CHECK_FORMAT_VERSION, JobDescriptor
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import FleetCosts, PolicyReply
 from fedlap.protocol.periods import parse_period
 from fedlap.protocol.privacy import (
@@ -48,8 +44,8 @@ _MIN_SENT_SHARE = 0.25
 _MIN_TRAINED_VALUES = 2**14
 # Per ring, the fewest levels per RMS of the mean update. A small cohort averages less rounding error.
 _MIN_CLIP_LEVELS: dict[RingBits, float] = {12: 5.0, 16: 2.0, 20: 2.0, 24: 2.0, 32: 2.0}
-# Levels are rounded in float32, and the squares of a chunk are summed in int64.
-_MAX_CLIP_LEVEL = 2**10
+# Without noise, the levels per RMS times the root of the cohort. The mean's rounding error is then below 5%.
+_MIN_MEAN_LEVELS = 10
 # In a smaller cohort, a set would often have too few clients for a mean.
 _MIN_SPLIT_COHORT_SIZE = 30
 
@@ -100,21 +96,8 @@ def add_masking(
         if masking := _plan_ring(job, policy, envelope_key, ring_bits, guarantee, noise):
             min_updates = max(job.min_updates, policy.min_sum_size)
             masking = replace(masking, operator_holds_keys=operator_holds_keys)
-            version = FULL_CHECK_FORMAT_VERSION if _compute_sum_factor(job, masking) > 1 else FORMAT_VERSION
-            job = replace(job, format_version=version, masking=masking, min_updates=min_updates)
-            return _plan_evaluation(job)
+            return _plan_evaluation(replace(job, masking=masking, min_updates=min_updates))
     raise InvalidInputError("the noise does not fit 32 bits: raise privacy_epsilon, or lower upload_bits")
-
-
-def _compute_sum_factor(job: JobDescriptor, masking: MaskingParameters) -> float:
-    """Return the largest MaskedHeader.sum_factor of the job's updates. With 1, the range check samples.
-
-    Without noise the clamp on the sums bounds an unsampled value, and an evaluation uses no values.
-    """
-    if masking.guarantee is None or job.spec.kind == "evaluation" or job.spec.range_check == "sampled":
-        return 1.0
-    parameter_count = max(block.parameter_count for block in job.layout.blocks)
-    return compute_bucket_factor(count_summed_words(parameter_count, masking.max_stripes) - FIRST_VALUE_SUM)
 
 
 def _plan_evaluation(job: JobDescriptor) -> JobDescriptor:
@@ -172,12 +155,23 @@ def _plan_ring(
         compute_max_deviation(replace(unit, max_level=2 * _VALUE_LIMIT, clip_level=2.0), parameter_count) / 2
     )
     largest_sum = unit.max_stripe_updates * _VALUE_LIMIT + MAX_NOISE_DEVIATIONS * deviation
-    min_half_ring = compute_min_half_ring(unit) * _compute_sum_factor(job, unit)
-    level = (2 ** (ring_bits - 1) - 1) / max(largest_sum, min_half_ring)
-    level = min(level, _MAX_CLIP_LEVEL, (MAX_DEVIATION - 1) / max(deviation, 1))
-    if mean_norm * level < _MIN_CLIP_LEVELS[ring_bits]:
-        return None
-    return replace(unit, scale=unit.scale / level, max_level=int(_VALUE_LIMIT * level), clip_level=level)
+    max_clip_level = min(
+        (2 ** (ring_bits - 1) - 1) / largest_sum, MAX_CLIP_LEVEL, (MAX_DEVIATION - 1) / max(deviation, 1)
+    )
+
+    def scale_levels(step_count: int) -> MaskingParameters:
+        level = step_count / CLIP_LEVEL_STEPS
+        return replace(unit, scale=unit.scale / level, max_level=int(_VALUE_LIMIT * level), clip_level=level)
+
+    step_count = bisect.bisect(
+        range(1, int(CLIP_LEVEL_STEPS * max_clip_level) + 1),
+        False,
+        key=lambda count: find_limit_violation(scale_levels(count), parameter_count) is not None,
+    )
+    min_level = max(
+        _MIN_CLIP_LEVELS[ring_bits], 0 if guarantee else _MIN_MEAN_LEVELS / math.sqrt(spec.clients_per_round)
+    )
+    return scale_levels(step_count) if mean_norm * step_count / CLIP_LEVEL_STEPS >= min_level else None
 
 
 def describe_privacy(job: JobDescriptor) -> str:
@@ -222,7 +216,7 @@ def describe_guarantee(
 ) -> str:
     """State an epsilon only if the key holders enforce it for every round behind the masked `job`.
 
-    The options give the wording of earlier releases. None checked the ledger for a retired job's origin.
+    The options give the wording of earlier releases. Before format 5, none checked the origin's ledger.
     Until 0.5.0, none counted the origin's budgets or enforced the cumulative epsilon.
     """
     masking = job.get_masking()
@@ -232,7 +226,7 @@ def describe_guarantee(
     may_have_origin = job.has_unaccounted_masking and not (origin or trusts_retired_job)
     if (guarantee := masking.guarantee) is None or may_have_origin:
         return f"{noise}, and no formal guarantee: a version can reveal a client's text."
-    is_unchecked = job.has_unaccounted_masking or (job.is_retired and not trusts_retired_job)
+    is_unchecked = job.has_unaccounted_masking or (job.predates_format_5 and not trusts_retired_job)
     is_unchecked |= guarantee.origin_budget_count is msgspec.UNSET and not trusts_unchecked_bounds
     if origin and (is_unchecked or not guarantee.covers_origin):
         is_unknown = guarantee.covers_origin and not job.has_unaccounted_masking

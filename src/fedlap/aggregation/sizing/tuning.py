@@ -39,14 +39,14 @@ _FIRST_GAIN_STEPS = 0.76
 _GAIN_EXPONENT = 0.2
 _NOISE_LOSS_NATS = 0.064
 _GAIN_ERROR_NATS = 0.04
-_RETIRED_FIRST_GAIN_STEPS = 0.4
+_FORMER_FIRST_GAIN_STEPS = 0.4
 # The noise on the statistics, as a share of the summed norms of a cohort's.
 _TARGET_STATISTICS_ERROR = 0.025 * math.sqrt(0.5)
 _STATISTICS_SHARE_RANGE = (0.01, 0.3)
 # With noise, the clip of a gain is this many nats times the expected share of the learning, within the range.
 _FULL_GAIN_CLIP = 3.0
 _GAIN_CLIP_RANGE = (0.5, 2.0)
-# The rest pays for one stripe of zeros, which the range check needs. At the format's limit of 0.99,
+# The rest pays for one stripe of zeros, which every update holds. At the format's limit of 0.99,
 # rounding would make some descriptors invalid.
 _EVALUATION_STATISTICS_SHARE = 0.989
 
@@ -146,8 +146,8 @@ def estimate_gain_share(job: JobDescriptor) -> float:
 
 
 def describe_expected_gain(job: JobDescriptor) -> str:
-    if job.is_retired:  # Its exports store the statement with this earlier rule.
-        distance = job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps / _RETIRED_FIRST_GAIN_STEPS
+    if job.predates_format_5:  # Its exports store the statement with this earlier rule.
+        distance = job.spec.rounds / len(job.layout.blocks) * job.spec.local_steps / _FORMER_FIRST_GAIN_STEPS
         block_rate = job.get_masking().rate_factor * job.stripe_count / STRIPE_COUNT
         share = min(math.log1p(distance * block_rate) / math.log1p(distance * choose_block_rate(job, 0.0)), 1)
     elif (gain := estimate_gain_nats(job)) < _GAIN_ERROR_NATS:

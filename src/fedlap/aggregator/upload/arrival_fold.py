@@ -23,7 +23,7 @@ class ArrivalFolder:
         offset, first_offset = upload.received_bytes, get_sum_offset(0, self._ring_bits)
         if offset + len(data) <= first_offset:
             return
-        self._stop_offset = self._stop_offset or MaskedHeader.parse(upload.header).tag_table_offset
+        self._stop_offset = self._stop_offset or MaskedHeader.parse(upload.header).proof_offset
         words = data[max(first_offset - offset, 0) : max(self._stop_offset - offset, 0)]
         if missing_bytes := -len(self._incomplete_pair) % self._pair_size_bytes:
             self._fold_pairs(upload, memoryview(self._incomplete_pair + words[:missing_bytes]))

@@ -12,7 +12,7 @@ from concurrent.futures import Executor
 import numpy as np
 
 from fedlap.aggregation import create_scheme
-from fedlap.aggregation.masking.range_check import RangeSampler
+from fedlap.aggregation.masking.norm_check import UpdateSketcher
 from fedlap.aggregation.schemes.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import Segment, UploadSet, create_segments, plan_fold
 from fedlap.aggregator.upload.arrival_fold import ArrivalFolder
@@ -135,14 +135,14 @@ class OpenRound:
             raise UnavailableError("this client's earlier uploads are being deleted", RETRY_AFTER_SECONDS)
         require_capacity()
         self._quota.reserve_bytes(size_bytes)
-        sampler = fold_bytes = None
+        sketcher = fold_bytes = None
         if self.job.masking is not None:
-            sampler = RangeSampler(self._sample_key)
+            sketcher = UpdateSketcher(self.job.get_masking(), self._sample_key)
             # The event loop receives a smaller upload, and must not wait for a segment.
             if size_bytes > MAX_INLINE_BYTES:
                 fold_bytes = ArrivalFolder(self._segments, self.job.masking.ring_bits).fold_bytes
         upload = SpooledUpload(
-            self._quota.spool, client_id, digest, size_bytes, validator, sampler, fold_bytes
+            self._quota.spool, client_id, digest, size_bytes, validator, sketcher, fold_bytes
         )
         self.uploads[client_id] = upload
         return upload

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES
-from fedlap.aggregation.masking.range_check import RangeSampler
+from fedlap.aggregation.masking.norm_check import UpdateSketcher
 from fedlap.aggregation.schemes.scheme import PayloadValidator
 from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.aggregator.upload.checksums import (
@@ -23,6 +23,7 @@ from fedlap.aggregator.upload.checksums import (
 )
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.errors import InvalidInputError, UnavailableError
+from fedlap.protocol.key_holder_messages import NormQuery, UploadHint
 from fedlap.protocol.manifest import Contribution
 
 RETRY_AFTER_SECONDS = 1.0
@@ -111,7 +112,7 @@ class SpooledUpload:
         digest: str,
         size_bytes: int,
         validator: PayloadValidator,
-        sampler: RangeSampler | None = None,
+        sketcher: UpdateSketcher | None = None,
         fold_bytes: Callable[["SpooledUpload", memoryview], None] | None = None,
     ) -> None:
         self.client_id = client_id
@@ -130,10 +131,13 @@ class SpooledUpload:
         self.is_discarded = False
         self.is_merged = False
         """Only the round's sums hold it: it has no file and no reservation, so it cannot be subtracted."""
-        self.sampler = sampler
-        """Only a masked upload has one."""
+        self.hint: UploadHint | None = None
+        """Set once the header and the envelope have arrived."""
+        self.query: NormQuery | None = None
+        """Set before `contribution`, once the digest and the commitment are verified."""
         self.header = b""
         self._fold_bytes = fold_bytes
+        self._sketcher = sketcher
         self._spool = spool
         self._validator = validator
         self._hasher = UpdateHasher(size_bytes)
@@ -248,8 +252,9 @@ class SpooledUpload:
         self.header += data[: HEADER_SIZE_BYTES - len(self.header)]
         self._validator.feed(data)
         self._hasher.feed(data)
-        if self.sampler is not None:
-            self.sampler.feed(data)
+        if self._sketcher is not None:
+            self._sketcher.feed(data)
+            self.hint = self._sketcher.hint
         if self._fold_bytes is not None:
             self._fold_bytes(self, data)
         self.validated_sum_count = self._validator.validated_sum_count
@@ -258,7 +263,10 @@ class SpooledUpload:
                 raise InvalidUpdateError(
                     "digest", f"the payload has digest {update_hash.digest}, not {self.digest}"
                 )
-            self.contribution = self._validator.create_contribution(self.client_id, update_hash)
+            contribution = self._validator.create_contribution(self.client_id, update_hash)
+            if self._sketcher is not None:
+                self.query, self._sketcher = self._sketcher.create_query(self.digest), None
+            self.contribution = contribution
             self._held_checksums.clear_runs()
         # Assigned last, so that a reader that sees a whole payload also sees `contribution`.
         self.received_bytes += len(data)

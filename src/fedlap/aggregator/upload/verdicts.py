@@ -75,10 +75,10 @@ class _RoundChecks:
         while self._round.job.masking is not None:
             await self._round.changed.wait_until(lambda: self._round.transfers)
             hints = {
-                upload: upload.sampler.hint
+                upload: upload.hint
                 for client_id in self._round.transfers
                 if (upload := self._round.uploads.get(client_id)) is not None and upload not in self._hinted
-                if upload.sampler and upload.sampler.hint and upload.contribution is None
+                if upload.hint and upload.contribution is None
             }
             if batch := dict(itertools.islice(hints.items(), _ENVELOPES_PER_REQUEST)):
                 try:
@@ -98,7 +98,7 @@ class _RoundChecks:
 
     async def _request_verdicts(self, uploads: list[SpooledUpload]) -> bool:
         """Return whether all `uploads` got one."""
-        queries = tuple(upload.sampler.create_query(upload.digest) for upload in uploads if upload.sampler)
+        queries = tuple(upload.query for upload in uploads if upload.query)
         timeout_seconds = _MIN_TIMEOUT_SECONDS + _TIMEOUT_SECONDS_PER_QUERY * (len(queries) - 1)
         try:
             request = CheckRequest(self._round.reference, queries, max_wait_seconds=timeout_seconds)

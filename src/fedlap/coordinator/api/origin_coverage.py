@@ -33,7 +33,7 @@ async def find_ledger_entries(
         return None
     digests = job.origin_entry_digests
     try:
-        if descriptor.is_retired:
+        if descriptor.predates_format_5:
             return await _find_totals(await _load_chain(job, state, blobs), guarantee, blobs, key_holders)
         if job.latest_version:
             contributions = await _read_contributions(job.manifest_digests[-1], blobs)
@@ -47,7 +47,7 @@ async def find_ledger_entries(
 async def _find_totals(
     chain: _JobChain, guarantee: FormalGuarantee, blobs: LocalBlobs, key_holders: KeyHolderClient
 ) -> tuple[str, ...] | None:
-    """The ledger has only each client's total for a retired job, so the totals must cover its updates."""
+    """Before format 5 the ledger has only each client's total, so the totals must cover its updates."""
     held_keys = [descriptor.get_masking().operator_holds_keys for _, descriptor in chain]
     if any(held_keys) and not held_keys[0]:  # Format 3 did not clear covers_origin for that.
         return None

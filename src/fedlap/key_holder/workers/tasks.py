@@ -8,8 +8,8 @@ from typing import NamedTuple, TypeVar
 from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
 from fedlap.aggregation.masking.envelope import load_private_key, open_envelope
 from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.norm_check import MaskSketcher, NormVerifier
 from fedlap.codec.ring import Words
-from fedlap.key_holder.mask_sketcher import MaskSketcher, NormVerifier
 from fedlap.key_holder.mask_sums import Mask, NoiseSegment, PartialSum, Term
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError

@@ -15,11 +15,9 @@ from fedlap.simulation.audit.documents import JobDocument, MaskingDocument
 from fedlap.simulation.audit.sampling import UploadOrder
 from fedlap.simulation.history import UpdateCreated
 
-PREFIX_SIZE_BYTES = 856
+PREFIX_SIZE_BYTES, PROOF_SIZE_BYTES = 856, 6912
 CHECK_SUM_COUNT, FIRST_STATISTICS_SUM, FIRST_VALUE_SUM = 14, 38, 128
 """The sums between the first two are the salts."""
-_BLINDING_WORD_COUNT = 32
-_FIRST_VALUE_WORD = _BLINDING_WORD_COUNT + FIRST_VALUE_SUM
 _CLAMPED_NOISE_DEVIATIONS = 3
 _ZEROS = memoryview(bytes(4 * CHUNK_PARAMETERS))
 
@@ -45,7 +43,7 @@ def centre_residues(values: NDArray[Any], ring_bits: int) -> NDArray[np.int64]:
 def _generate_words(seed: bytes, start: int, count: int, dtype: str) -> NDArray[Any]:
     """Return words of the AES-CTR keystream. The first one must start a cipher block."""
     words = np.empty(count, dtype)
-    cipher = Cipher(algorithms.AES(seed), modes.CTR((start * words.itemsize // 16).to_bytes(16)))
+    cipher = Cipher(algorithms.AES(seed), modes.CTR((2 + start * words.itemsize // 16).to_bytes(16)))
     cipher.encryptor().update_into(_ZEROS[: words.nbytes], words.view(np.uint8).data)
     return words
 
@@ -62,9 +60,7 @@ class LevelReader:
         )
 
     def generate_masks(self, start: int, count: int) -> NDArray[Any]:
-        return _generate_words(
-            self._mask_seed, _FIRST_VALUE_WORD + start, count, get_word_dtype(self._masking)
-        )
+        return _generate_words(self._mask_seed, FIRST_VALUE_SUM + start, count, get_word_dtype(self._masking))
 
     def generate_field_uniforms(self) -> NDArray[np.float64]:
         """Return the draws that round the statistics fields."""
@@ -72,7 +68,7 @@ class LevelReader:
 
     def round_values(self, start: int, values: NDArray[np.float32]) -> NDArray[np.float32]:
         """Round the update's own values, as its phone must have done."""
-        levels = _generate_words(self._rounding_seed, _FIRST_VALUE_WORD + start, values.size, "<u2").astype(
+        levels = _generate_words(self._rounding_seed, FIRST_VALUE_SUM + start, values.size, "<u2").astype(
             np.float32
         )
         levels += np.float32(0.5)
@@ -83,7 +79,7 @@ class LevelReader:
 
     def unmask_payload(self, start: int, masks: NDArray[Any], payload: bytes) -> NDArray[np.float32]:
         ring_bits = self._masking.ring_bits
-        offset = PREFIX_SIZE_BYTES + (_FIRST_VALUE_WORD + start) * ring_bits // 8
+        offset = PREFIX_SIZE_BYTES + (FIRST_VALUE_SUM + start) * ring_bits // 8
         packed = np.frombuffer(payload, np.uint8, masks.size * ring_bits // 8, offset)
         words = np.unpackbits(packed, bitorder="little").reshape(-1, ring_bits) @ (1 << np.arange(ring_bits))
         return centre_residues(words - masks, ring_bits).astype(np.float32)

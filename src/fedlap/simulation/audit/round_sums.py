@@ -155,6 +155,6 @@ def _read_payload(source: RoundInput, update: UpdateCreated) -> bytes | None:
 def _compute_update_digest(payload: bytes | bytearray) -> str:
     """Return the tree hash of docs/formats.md."""
     view, size = memoryview(payload), len(payload)
-    offsets = {masking.PREFIX_SIZE_BYTES, size - 4096, size, *range(0, size, 2**17)}
+    offsets = {masking.PREFIX_SIZE_BYTES, size - masking.PROOF_SIZE_BYTES, size, *range(0, size, 2**17)}
     ranges = itertools.pairwise(sorted(offset for offset in offsets if 0 <= offset <= size))
     return blake3(b"".join(blake3(view[start:stop]).digest() for start, stop in ranges)).hexdigest()

@@ -10,7 +10,7 @@ import numpy as np
 
 from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.schemes.scheme import UpdateMetadata
-from fedlap.aggregation.schemes.update_hash import UpdateHasher
+from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.kernels import Floats, Integers
 from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues, get_trained_values
 from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
@@ -96,26 +96,19 @@ class SyntheticPayload:
         rms = _RMS_MARGIN * SYNTHETIC_UPDATE_RMS * recipe.step_share
         self._encoder.set_norm(rms * math.sqrt(self._word_count))
         self._chunk_count = -(-self._word_count // UPDATE_CHUNK_PARAMETERS)
-        hasher = UpdateHasher(self.size_bytes)
         if delta is not None:
-            leading_bytes = self._encoder.encode_update(delta)
-            hasher.feed(leading_bytes)
-        elif header.commitment:
-            leading_bytes = bytearray(self._encoder.prefix)
-            for chunk in range(self._chunk_count):
-                leading_bytes += self._encode_chunk(chunk)
-            leading_bytes += bytes(self.size_bytes - len(leading_bytes))
-            self._encoder.commit_payload(leading_bytes)
-            hasher.feed(leading_bytes)
+            payload = self._encoder.encode_update(delta)
         else:
-            leading_bytes = bytearray(self._encoder.prefix + self._encode_chunk(0))
-            hasher.feed(leading_bytes)
-            for chunk in range(1, self._chunk_count):
-                hasher.feed(self._encode_chunk(chunk))
-        self._held_bytes: bytes | bytearray = leading_bytes if delta is not None else self._encoder.prefix
+            payload = bytearray(self.size_bytes)
+            payload[: len(self._encoder.prefix)] = self._encoder.prefix
+            for chunk in range(self._chunk_count):
+                offset, data = self._encoder.get_chunk_offset(chunk), self._encode_chunk(chunk)
+                payload[offset : offset + len(data)] = data
+            self._encoder.commit_payload(payload)
+        self._held_bytes: bytes | bytearray = payload if delta is not None else self._encoder.prefix
         self._unread_size_bytes = self.size_bytes
-        self.digest = hasher.finish().digest
-        self.encoding = Encoding(self._encoder, secret, leading_bytes, recipe.seed)
+        self.digest = hash_update(payload).digest
+        self.encoding = Encoding(self._encoder, secret, payload, recipe.seed)
 
     async def read(self, offset: int, length: int) -> memoryview:
         if data := memoryview(self._held_bytes)[offset : offset + length]:
