@@ -17,12 +17,14 @@ from fedlap.aggregator.upload.quota import SpoolQuota
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import Spool
 from fedlap.aggregator.upload.verdicts import check_continuously
-from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.errors import FedlapError, InvalidInputError
+from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.log import Log, LogLoader
 from fedlap.protocol.node_messages import JobView
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.retry import Backoff
 from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.security.authority import compute_sample_key_fingerprint
 
 _LOAD_RETRY_RANGE_SECONDS = (0.1, 2.0)
 
@@ -127,6 +129,8 @@ class JobSession:
         catalog = self._loading_catalog
         if catalog is None or catalog.chain.descriptor_digest != view.descriptor_digest:
             catalog = self._loading_catalog = JobCatalog(await read_blob(view.descriptor_digest))
+        if view.open_rounds:
+            self._require_sample_key(catalog.chain.descriptor)
         self._manifest_digests = await self._logs.load_log(view.manifest_digests, str)
         await catalog.load_manifests(self._manifest_digests, read_blob)
         # No await separates the catalog's newest manifests from the following changes.
@@ -134,6 +138,15 @@ class JobSession:
             self._update_rounds(())
         self.catalog, catalog.is_complete, catalog.is_restored = catalog, has_ended, view.is_restored
         self._update_rounds(view.open_rounds)
+
+    def _require_sample_key(self, job: JobDescriptor) -> None:
+        """Queries about one update under two keys would show the key holders a function of its values."""
+        fingerprint = compute_sample_key_fingerprint(self._context.key_holders.sample_key)
+        if fingerprint != (expected := job.get_masking().sample_key_fingerprint):
+            raise InvalidInputError(
+                f"this aggregator's sample_key has the fingerprint {fingerprint}, and job {job.job_id} needs "
+                f"{expected}: deploy the credentials.toml that the other nodes' authority.toml gives"
+            )
 
     def _update_rounds(self, loaded_rounds: tuple[int, ...]) -> None:
         context, catalog, self._loaded_rounds = self._context, self.catalog, loaded_rounds

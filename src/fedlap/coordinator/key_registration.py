@@ -36,8 +36,14 @@ async def register_job(
     origin_entry_digests: tuple[str, ...] = (),
 ) -> JobDescriptor:
     """Return `job` with a registered key. That of a failed attempt is deleted at the job's end."""
+    if not (fingerprint := key_holders.sample_key_fingerprint):
+        raise InvalidInputError(
+            "the leader's credentials.toml is from an earlier release: run `fedlap upgrade` on the directory "
+            "that has authority.toml, and deploy the coordinators' directories from there"
+        )
     key = await key_holders.create_key(job.job_id, lineage_id)
-    job = replace(job, masking=replace(job.get_masking(), envelope_key=key))
+    masking = replace(job.get_masking(), envelope_key=key, sample_key_fingerprint=fingerprint)
+    job = replace(job, masking=masking)
     try:
         await key_holders.register_job(encode_message(job), origin_entry_digests)
     except (ConflictError, NotFoundError) as error:

@@ -86,6 +86,7 @@ class KeyHolderClient:
         operator_holds_keys: bool = False,
         verifier: TokenVerifier | None = None,
         has_sites: bool = False,
+        sample_key_fingerprint: str = "",
     ) -> None:
         self._operator_holds_keys = operator_holds_keys
         self._http: HttpClient | None = None
@@ -100,7 +101,9 @@ class KeyHolderClient:
         self.refusal_count = 0
         """Of calls and of `get_reports`. A refusal ends a call at once, so `get_wait_seconds` misses it."""
         self.sample_key = bytes.fromhex(sample_key or "")
-        """The range check's secret, which all aggregators share."""
+        """Determines the norm check's queries. All aggregators share it."""
+        self.sample_key_fingerprint = sample_key_fingerprint
+        """What a coordinator knows of that key."""
         if profile is not None:
             node_ids = {url: node_id for node_id, url in self.urls.items()}
             request_class = create_request_class(

@@ -57,7 +57,12 @@ async def open_node(directory: Path) -> AsyncIterator[NodeContext]:
     profile = load_access_profile(profile_path) if profile_path.exists() else None
     verifier = _create_verifier(config, credentials)
     key_holders = KeyHolderClient(
-        profile, credentials.sample_key, bool(config.operator_holds_keys), verifier, bool(config.site)
+        profile,
+        credentials.sample_key,
+        bool(config.operator_holds_keys),
+        verifier,
+        bool(config.site),
+        credentials.sample_key_fingerprint,
     )
     with lock_data_directory(config):
         async with (

@@ -32,6 +32,10 @@ KeyKind = Literal["certificate", "token", "identity"]
 RotationStep = Literal["add", "activate", "retire"]
 
 
+def compute_sample_key_fingerprint(sample_key: bytes) -> str:
+    return hmac.digest(sample_key, b"fingerprint", "sha256")[:8].hex()
+
+
 class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The content of a node's credentials.toml. It cannot issue tokens or certificates."""
 
@@ -48,6 +52,8 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     """Signs manifests and revocations. Aggregators have none."""
     sample_key: Key | None = None
     """Only aggregators have it."""
+    sample_key_fingerprint: str = ""
+    """Only coordinators have it, and write it into each descriptor."""
     revocations: tuple[str, ...] = ()
     """The entries that the cluster directory knows. A node with an empty disk has no others."""
     authority_certificates: str
@@ -148,6 +154,11 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             identity_private_key=identity.active_key.private if identity else "",
             manifest_key=issue_signing_certificate(issuer, node_id) if role != "aggregator" else None,
             sample_key=self.sample_key if role == "aggregator" else None,
+            sample_key_fingerprint=(
+                compute_sample_key_fingerprint(bytes.fromhex(self.sample_key))
+                if role == "coordinator"
+                else ""
+            ),
             revocations=(*self.list_replacement_entries(), *revocations),
             authority_certificates=self.ca_certificate,
             retired_certificates=self.retired_certificates,

@@ -13,17 +13,35 @@ from fedlap.runtime.config import CREDENTIALS_FILE_NAME
 from fedlap.security.files import has_current_format
 from fedlap.security.machines import parse_machine_id
 from fedlap.security.tokens import read_unverified_claims
+from fedlap.storage.toml_files import read_toml_file
+
+
+def has_current_credentials(path: Path, is_coordinator: bool) -> bool:
+    """Until job format 7, a coordinator had no sample_key_fingerprint."""
+    return has_current_format(path) and (
+        not is_coordinator or "sample_key_fingerprint" in read_toml_file(path)
+    )
 
 
 def list_credential_changes(directory: Path) -> list[str]:
     """Return what upgrade_credentials would change in the directory of a cluster or of key holders."""
-    paths = [
-        get_node_directory(directory, peer.node_id) / CREDENTIALS_FILE_NAME
+    is_coordinator = {
+        get_node_directory(directory, peer.node_id) / CREDENTIALS_FILE_NAME: (
+            topology.key_holder_policy is None and peer in topology.coordinators
+        )
         for topology in list_topologies(directory)
         for peer in topology.peers
+    }
+    paths = [
+        *is_coordinator,
+        *directory.glob("authority.toml"),
+        *directory.glob("key-holders/authority.toml"),
     ]
-    paths += [*directory.glob("authority.toml"), *directory.glob("key-holders/authority.toml")]
-    outdated_paths = (path for path in paths if path.exists() and not has_current_format(path))
+    outdated_paths = (
+        path
+        for path in paths
+        if path.exists() and not has_current_credentials(path, is_coordinator.get(path, False))
+    )
     return [f"{path}: convert to this release's format" for path in outdated_paths]
 
 

@@ -8,13 +8,16 @@ from pathlib import Path
 
 from fedlap.coordinator.state.migration import read_state
 from fedlap.operations.cluster import provisioning
-from fedlap.operations.cluster.credential_upgrade import list_credential_changes, upgrade_credentials
+from fedlap.operations.cluster.credential_upgrade import (
+    has_current_credentials,
+    list_credential_changes,
+    upgrade_credentials,
+)
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import FedlapError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.replication import state_files
 from fedlap.runtime.config import NODE_FILE_NAME, NodeConfig, load_node_config
-from fedlap.security.files import has_current_format
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.locks import lock_directory, wait_for_directory_lock
 
@@ -45,7 +48,11 @@ def upgrade_directory(directory: Path, *, is_check: bool = False) -> UpgradeRepo
     root = _find_root(directory)
     configs = [load_node_config(directory)] if root is None else _load_node_configs(root)
     changes = [] if root is None else list_credential_changes(root)
-    is_outdated = bool(changes) if root else not has_current_format(configs[0].credentials_path)
+    is_outdated = (
+        bool(changes)
+        if root
+        else not has_current_credentials(configs[0].credentials_path, configs[0].role == "coordinator")
+    )
     notices, steps = list(_describe_cancellations(configs, is_outdated)), []
     is_current = not (is_check and changes)
     if root is None:
