@@ -9,17 +9,17 @@ void ManifestChain::append_manifest(std::string_view text) {
   const int version = digests_.size();
   const JsonView manifest = JsonView::parse_text(text, "manifest " + std::to_string(version));
   const std::string& name = manifest.get_path();
-  check_input(version <= job_.rounds, name, " follows the job's last round");
+  check_input(version <= job_->rounds, name, " follows the job's last round");
   manifest["format_version"].get_integer_or(1, 1, 1);
   manifest["version"].get_integer(version, version);
-  check_input(manifest["job_id"].get_string() == job_.job_id, name, " is of another job");
-  check_input(manifest["parent"].get_hex() == (version ? digests_.back() : job_.digest), name,
+  check_input(manifest["job_id"].get_string() == job_->job_id, name, " is of another job");
+  check_input(manifest["parent"].get_hex() == (version ? digests_.back() : job_->digest), name,
               " has another parent");
 
   const JsonView change = manifest["change"];
-  check_input(change.is_null() == (version == 0 || job_.comparison), name,
+  check_input(change.is_null() == (version == 0 || job_->comparison), name,
               change.is_null() ? " lacks a change" : " must have no change");
-  const int changed_block = change.is_null() ? -1 : job_.get_block(version);
+  const int changed_block = change.is_null() ? -1 : job_->get_block(version);
   if (!change.is_null()) change["block"].get_integer(changed_block, changed_block);
 
   const std::vector<JsonView> checksums = manifest["blocks"].list_items();
@@ -30,7 +30,7 @@ void ManifestChain::append_manifest(std::string_view text) {
                 name, " changes block ", block);
   }
   if (!change.is_null()) {
-    const int64_t max_size_bytes = compute_max_patch_size(job_.blocks[changed_block].parameter_count);
+    const int64_t max_size_bytes = compute_max_patch_size(job_->blocks[changed_block].parameter_count);
     const uint64_t size_bytes = change["patch_size_bytes"].get_integer(0, max_size_bytes);
     const Digest patch = change["patch"].get_hex();
     revisions_[changed_block].push_back({version, checksums[changed_block].get_hex(), patch, size_bytes});

@@ -16,7 +16,7 @@ struct Revision {
 class ManifestChain {
  public:
   // `job` must outlive the chain.
-  explicit ManifestChain(const JobDescriptor& job) : job_(job), revisions_(job.blocks.size()) {}
+  explicit ManifestChain(const JobDescriptor& job) : job_(&job), revisions_(job.blocks.size()) {}
 
   // Throws kInvalidInput, and changes nothing, unless `text` is the manifest of the next version.
   void append_manifest(std::string_view text);
@@ -28,7 +28,7 @@ class ManifestChain {
   const Revision& get_revision(int block, int version) const;
 
  private:
-  const JobDescriptor& job_;
+  const JobDescriptor* job_;
   std::vector<Digest> digests_;
   std::vector<std::vector<Revision>> revisions_;  // By block, in ascending order.
 };
