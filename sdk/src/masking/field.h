@@ -7,12 +7,18 @@ namespace fedlap::sdk {
 
 constexpr uint64_t kModulus = 0xFFFFFFFF00000001;
 
-// The operations have no branch, because the elements are random and secret.
+// The empty assembly keeps clang from branching on the condition, which is random and secret.
+inline uint64_t select_modulus(bool is_selected) {
+  uint64_t mask = -uint64_t(is_selected);
+  asm("" : "+r"(mask));
+  return kModulus & mask;
+}
+
 struct Element {
-  static Element convert_integer(int64_t integer) { return {integer + (kModulus & -uint64_t(integer < 0))}; }
+  static Element convert_integer(int64_t integer) { return {integer + select_modulus(integer < 0)}; }
 
   Element operator-(Element other) const {
-    return {value - other.value + (kModulus & -uint64_t(value < other.value))};
+    return {value - other.value + select_modulus(value < other.value)};
   }
   Element operator+(Element other) const { return *this - Element{kModulus - other.value}; }
   Element operator*(Element other) const {

@@ -29,14 +29,28 @@ uint64_t round_run(const float* __restrict values, const uint16_t* __restrict un
   return (uint64_t(high_sum) << 16) + low_sum;
 }
 
-double sum_run_squares(const float* values) {
-  std::array<double, 8> sums{};
-  for (size_t start = 0; start < kRunSize; start += sums.size()) {
-    for (size_t lane = 0; lane < sums.size(); ++lane)
-      sums[lane] += double(values[start + lane]) * values[start + lane];
+// Several lanes let the compiler vectorise the sums.
+struct Moments {
+  void add_run(const float* values) {
+    for (size_t start = 0; start < kRunSize; start += squares.size()) {
+      for (size_t lane = 0; lane < squares.size(); ++lane) {
+        const double value = values[start + lane];
+        magnitudes[lane] += std::abs(value), squares[lane] += value * value;
+      }
+    }
   }
-  return std::accumulate(sums.begin(), sums.end(), 0.0);
-}
+
+  // Rounding adds about 1/6 to the square of a large value, and turns that of a small one into its magnitude.
+  double estimate_factor(double level_square, double value_count) const {
+    const double square = std::accumulate(squares.begin(), squares.end(), 0.0);
+    if (square == 0) return 0;
+    if (level_square > value_count / 3) return std::sqrt((level_square - value_count / 6) / square);
+    return std::min(std::sqrt(level_square / square),
+                    level_square / std::accumulate(magnitudes.begin(), magnitudes.end(), 0.0));
+  }
+
+  std::array<double, 4> magnitudes{}, squares{};
+};
 
 }  // namespace
 
@@ -51,7 +65,7 @@ void quantise_delta(Span<const float> delta, size_t parameter_count, int trained
   for (int stripe = 0; stripe < stripe_count; ++stripe)
     offsets[stripe] = count_padded_values(parameter_count, stripe);
   std::array<float, kRunSize> padded_run{};
-  double delta_square = 0;
+  Moments moments;
   visit_runs(0, parameter_count, trained_stripe_count, [&](size_t, size_t count, int stripe) {
     const float* values = delta.subspan(0, count).data();
     delta = delta.subspan(count);
@@ -59,7 +73,7 @@ void quantise_delta(Span<const float> delta, size_t parameter_count, int trained
     if (count < kRunSize) values = std::copy_n(values, count, padded_run.data()) - count;
     runs.push_back({values, levels.subspan(offsets[stripe], kRunSize).data()});
     offsets[stripe] += kRunSize;
-    delta_square += sum_run_squares(values);
+    moments.add_run(values);
   });
 
   // Every factor gets the same uniforms, so the norm of the levels never falls as the factor rises.
@@ -77,12 +91,11 @@ void quantise_delta(Span<const float> delta, size_t parameter_count, int trained
     return square;
   };
 
-  // The secant method on logarithms, within a bracket. Rounding adds about 1/6 to each square.
+  // The secant method on logarithms, within a bracket.
   const uint64_t max_square = limits.max_norm * limits.max_norm;
   const double target = (1 - kTolerance / 2) * max_square,
                max_factor = std::min(limits.max_factor, double(FLT_MAX));
-  const double signal_square = std::max(target - levels.size() / 6.0, target / 16);
-  double factor = delta_square > 0 ? std::min(std::sqrt(signal_square / delta_square), max_factor) : 0;
+  double factor = std::min(moments.estimate_factor(target, levels.size()), max_factor);
   double low = 0, high = INFINITY, previous_factor = 0, previous_square = 0;
   for (int count = 0; count < kMaxSearchCount; ++count) {
     const uint64_t square = round_runs(factor);
