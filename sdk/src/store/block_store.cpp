@@ -9,12 +9,8 @@ int count_stored_stripes(const JobDescriptor& job) {
                    job.comparison ? job.comparison->stripe_count : 0});
 }
 
-std::string format_values_prefix(int block) {
-  return "values-" + std::to_string(block) + "-";
-}
-
 std::string format_values_name(const JobDescriptor& job, int block, const Digest& checksum) {
-  return format_values_prefix(block) + std::to_string(count_stored_stripes(job)) + "-" + checksum;
+  return "values-" + std::to_string(block) + "-" + std::to_string(count_stored_stripes(job)) + "-" + checksum;
 }
 
 BlockStore::BlockStore(Directory& directory, const JobDescriptor& job, BaseReader read_base)
@@ -23,23 +19,13 @@ BlockStore::BlockStore(Directory& directory, const JobDescriptor& job, BaseReade
       read_base_(std::move(read_base)),
       stripe_count_(count_stored_stripes(job)) {}
 
-void BlockStore::install_base(int block) {
-  install_revision(block, "", job_.base->blocks.at(block), nullptr);
-}
-
 void BlockStore::install_patch(int block, const Digest& source, const Digest& checksum, ByteView patch) {
   PatchDecoder decoder(patch, job_.blocks.at(block).parameter_count, job_.block_type);
   // The file would not hold a change of another stripe.
-  check_input(decoder.get_stripe_count() <= stripe_count_ && (!source.empty() || !decoder.has_source()),
-              "a patch has ", decoder.get_stripe_count(), " stripes or needs a source, expected at most ",
-              stripe_count_);
-  install_revision(block, source, checksum, &decoder);
-}
-
-void BlockStore::install_revision(int block, const Digest& source, const Digest& checksum,
-                                  PatchDecoder* decoder) {
+  check_input(decoder.get_stripe_count() <= stripe_count_, "a patch has ", decoder.get_stripe_count(),
+              " stripes, expected at most ", stripe_count_);
   const size_t parameter_count = job_.blocks[block].parameter_count;
-  StoredValues old = source.empty() ? StoredValues{} : open_values(block, source);
+  StoredValues old = open_values(block, source);
   std::vector<uint16_t> chunk, values;
   values.reserve(count_values(parameter_count, stripe_count_));
   Sha256 hash;
@@ -47,7 +33,7 @@ void BlockStore::install_revision(int block, const Digest& source, const Digest&
     chunk.resize(std::min(kChunkSize, parameter_count - start));
     read_base_(block, start, chunk);
     if (old.file) old.values = scatter_values<uint16_t>(old.values, start, stripe_count_, chunk);
-    if (decoder) decoder->apply_frame(chunk);
+    decoder.apply_frame(chunk);
     hash.add_bytes(view_bytes(chunk));
     gather_values<uint16_t>(chunk, start, stripe_count_, values);
   }
@@ -58,6 +44,7 @@ void BlockStore::install_revision(int block, const Digest& source, const Digest&
 }
 
 StoredValues BlockStore::open_values(int block, const Digest& checksum) {
+  if (checksum == job_.base->blocks.at(block)) return {};
   const std::string name = format_values_name(job_, block, checksum);
   const auto file = std::make_shared<MappedFile>(directory_.get_path(name));
   try {

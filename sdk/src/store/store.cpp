@@ -2,8 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "store/block_store.h"
-
 namespace fedlap::sdk {
 namespace {
 
@@ -60,6 +58,7 @@ Ledger parse_ledger(const JsonView& document) {
 json encode_record(const ClientRecord& record) {
   json document = {{"descriptor_digest", record.descriptor_digest},
                    {"contributed_round_count", record.contributed_round_count}};
+  document["resync_blocks"] = record.resync_blocks;
   if (const auto& position = record.position) {
     document["position"] = {{"cluster_id", position->cluster_id},
                             {"lineage_id", position->lineage_id},
@@ -83,6 +82,8 @@ ClientRecord parse_record(const JsonView& document) {
   if (!document["descriptor_digest"].get_string().empty())
     record.descriptor_digest = document["descriptor_digest"].get_hex();
   record.contributed_round_count = document["contributed_round_count"].get_integer(0, INT32_MAX);
+  for (const JsonView& block : document["resync_blocks"].list_items())
+    record.resync_blocks.insert(block.get_integer(0, INT32_MAX));
   for (const JsonView& update : document["updates"].list_items()) {
     record.updates.push_back({int(update["round"].get_integer(1, INT32_MAX)),
                               int(update["block"].get_integer(0, INT32_MAX)), update["digest"].get_hex(),
@@ -138,10 +139,11 @@ void Store::save_position(const Position& position) {
 }
 
 void Store::switch_job(const Digest& descriptor_digest) {
+  ClientRecord record{record_.position, descriptor_digest, 0, record_.resync_blocks, {}};
   for (const PendingUpdate& update : record_.updates) {
-    if (update.is_sent) resync_block(update.block);
+    if (update.is_sent) record.resync_blocks.insert(update.block);
   }
-  save_record({record_.position, descriptor_digest, 0, {}});
+  save_record(record);
 }
 
 // The log has each manifest's size, text and BLAKE3. The last one has no successor that would verify it.
@@ -199,19 +201,20 @@ void Store::mark_update_sent(const Digest& digest) {
   if (!std::exchange(find_update(record, digest)->is_sent, true)) save_record(record);
 }
 
-void Store::drop_update(const Digest& digest, bool is_delivered) {
+void Store::drop_update(const Digest& digest, UpdateOutcome outcome) {
   const std::string name = format_update_name(digest);  // `digest` may be part of the record.
   ClientRecord record = record_;
-  record.updates.erase(find_update(record, digest));
-  record.contributed_round_count += is_delivered;
+  const auto update = find_update(record, digest);
+  if (outcome == UpdateOutcome::kStale) record.resync_blocks.insert(update->block);
+  record.contributed_round_count += outcome == UpdateOutcome::kDelivered;
+  record.updates.erase(update);
   save_record(record);
   directory_.remove_file(name);
 }
 
-void Store::resync_block(int block) {
-  for (const std::string& name : directory_.list_files(format_values_prefix(block)))
-    directory_.remove_file(name);
-  directory_.sync_entries();
+void Store::finish_resync(int block) {
+  ClientRecord record = record_;
+  if (record.resync_blocks.erase(block)) save_record(record);
 }
 
 void Store::remove_unused_files(std::set<std::string> kept_names) {

@@ -1,7 +1,7 @@
 // What a client must remember across a kill or a power loss. Each change is durable when its call returns.
 //
 // A round's cost is durable before its update exists, and an update is marked as sent before its first byte
-// leaves. A resync removes the block's files before it drops the update, so their absence is its mark.
+// leaves. The write that drops a stale update also marks its block for a resync.
 #pragma once
 
 #include <set>
@@ -27,10 +27,13 @@ struct PendingUpdate {
   bool is_sent = false;  // A server may have a part of it.
 };
 
+enum class UpdateOutcome { kDelivered, kDiscarded, kStale };
+
 struct ClientRecord {
   std::optional<Position> position;
   Digest descriptor_digest;  // Of the current job, or empty.
   int contributed_round_count = 0;
+  std::set<int> resync_blocks;         // Each needs a patch without a source before the next round.
   std::vector<PendingUpdate> updates;  // Of the current job, in ascending rounds.
 };
 
@@ -51,7 +54,7 @@ class Store {
   Ledger& get_ledger() { return ledger_; }
 
   void save_position(const Position& position);
-  // Drops the updates of the previous job, and resyncs the blocks of those that were sent.
+  // Drops the updates of the previous job, and marks the blocks of those that were sent.
   void switch_job(const Digest& descriptor_digest);
 
   // Both take the chain of the current job. load_manifests stops at the first damaged one.
@@ -63,8 +66,8 @@ class Store {
   // In a private job, charge_round must have returned for the update's round.
   void add_update(const JobDescriptor& job, const PendingUpdate& update, ByteView bytes);
   void mark_update_sent(const Digest& digest);
-  void drop_update(const Digest& digest, bool is_delivered);
-  void resync_block(int block);
+  void drop_update(const Digest& digest, UpdateOutcome outcome);
+  void finish_resync(int block);
 
   // Removes the client's other files, except for the record, the ledger, and the current job's descriptor,
   // manifests and updates. Files that the client has not written stay.

@@ -94,6 +94,12 @@ struct History {
   bool is_resync_due = false;
 };
 
+// The position's sequence is the latest round that has started, and its epoch is 2 once that has an update.
+int find_next_round(const ClientRecord& record) {
+  const Position position = record.position.value_or(Position{"", "", 2, 0});
+  return position.sequence + (position.epoch == 2 && record.updates.empty());
+}
+
 // Continues from whatever the directory holds.
 void run_client(const Service& service, Directory& directory, History& history) {
   const JobDescriptor& job = service.job;
@@ -106,8 +112,8 @@ void run_client(const Service& service, Directory& directory, History& history) 
   store.load_manifests(chain);
   BlockStore blocks = service.open_blocks(directory);
   Budget budget(job, service.policy, "", store.get_ledger());
-  for (int round = store.get_record().contributed_round_count + 1; round <= kLastRound; ++round) {
-    store.save_position({"cluster", "lineage", 1, round});
+  for (int round = find_next_round(store.get_record()); round <= kLastRound; ++round) {
+    if (store.get_record().updates.empty()) store.save_position({"cluster", "lineage", 1, round});
     history.sequence = round;
     store.append_manifests(chain,
                            {service.manifests.begin() + std::min(chain.get_latest_version() + 1, round),
@@ -118,18 +124,14 @@ void run_client(const Service& service, Directory& directory, History& history) 
       for (int block = 0; block < kBlockCount; ++block) {
         const Revision& revision = chain.get_revision(block, round - 1);
         kept_names.insert(format_values_name(job, block, revision.checksum));
-        if (service.has_revision(directory, block, round - 1)) continue;
-        const bool has_source =
-            revision.version && service.has_revision(directory, block, revision.version - 1);
-        if (block == job.get_block(kStaleRound) && revision.version && !has_source)
-          history.is_resync_due = false;
-        if (revision.version == 0) {
-          blocks.install_base(block);
-        } else {
-          blocks.install_patch(block, has_source ? service.get_checksum(block, revision.version - 1) : "",
-                               revision.checksum,
-                               view_bytes(service.create_patch(block, round - 1, has_source)));
-        }
+        const bool is_marked = store.get_record().resync_blocks.count(block);
+        if (!is_marked && (revision.version == 0 || service.has_revision(directory, block, round - 1)))
+          continue;
+        const Digest source = service.get_checksum(block, is_marked ? 0 : revision.version - 1);
+        blocks.install_patch(block, source, revision.checksum,
+                             view_bytes(service.create_patch(block, round - 1, !is_marked)));
+        if (is_marked) history.is_resync_due = false;
+        store.finish_resync(block);
       }
       REQUIRE(!history.is_resync_due);
       store.remove_unused_files(kept_names);
@@ -138,14 +140,16 @@ void run_client(const Service& service, Directory& directory, History& history) 
                        view_bytes(bytes));
     }
     const PendingUpdate update = store.get_record().updates.at(0);
+    store.save_position({"cluster", "lineage", 2, round});
     store.mark_update_sent(update.digest);
     const Bytes bytes = directory.read_file(format_update_name(update.digest)).value();
     REQUIRE(compute_digest(bytes) == update.digest);
     const uint32_t norm_factor = std::stoi(std::string(view_text(bytes)));
     REQUIRE(history.norm_factors.emplace(round, norm_factor).first->second == norm_factor);
     history.costs.emplace(round, budget.get_round_costs().at(round));
-    if (round == kStaleRound) history.is_resync_due = true, store.resync_block(update.block);
-    store.drop_update(update.digest, true);
+    if (round == kStaleRound) history.is_resync_due = true;
+    store.drop_update(update.digest,
+                      round == kStaleRound ? UpdateOutcome::kStale : UpdateOutcome::kDelivered);
     history.answered_round = round;
   }
 }
@@ -172,9 +176,10 @@ void check_directory(const Service& service, const std::string& path, const Hist
   for (const auto& [round, cost] : history.costs) {
     REQUIRE(budget.get_round_costs().count(round));
     REQUIRE(budget.get_round_costs().at(round) == cost);
-    REQUIRE((round <= record.contributed_round_count || record.updates.at(0).is_sent));
+    REQUIRE((round < find_next_round(record) || record.updates.at(0).is_sent));
   }
-  REQUIRE(record.contributed_round_count >= history.answered_round);
+  REQUIRE(find_next_round(record) > history.answered_round);
+  if (history.is_resync_due) REQUIRE(record.resync_blocks.size() + record.updates.size() == 1);
   REQUIRE(record.position.value_or(Position()).sequence >= history.sequence);
   ManifestChain chain(service.job);
   store.load_manifests(chain);
@@ -182,8 +187,6 @@ void check_directory(const Service& service, const std::string& path, const Hist
   for (int version = 0; version <= kLastRound; ++version) {
     for (int block = 0; block < kBlockCount; ++block) {
       if (!service.has_revision(directory, block, version)) continue;
-      if (block == service.job.get_block(kStaleRound) && history.is_resync_due && record.updates.empty())
-        REQUIRE(version >= kStaleRound);
       REQUIRE(service.rebuild_block(directory, block, version) == service.get_checksum(block, version));
     }
   }
@@ -232,20 +235,19 @@ TEST_CASE("a wrong patch or base stores nothing and a damaged file is removed") 
   const auto install_patch = [&](const Digest& source, const std::string& patch) {
     return catch_error_code([&] { blocks.install_patch(block, source, next, view_bytes(patch)); });
   };
-  CHECK(install_patch("", service.create_patch(block, 4, false)) == ErrorCode::kIntegrity);
-  CHECK(install_patch("", service.create_patch(block, 1, true)) == ErrorCode::kInvalidInput);
-  CHECK(install_patch("", service.create_patch(block, 1, false, kTrainedStripeCount + 1)) ==
+  CHECK(install_patch(old, service.create_patch(block, 4, false)) == ErrorCode::kIntegrity);
+  CHECK(install_patch(old, service.create_patch(block, 1, false, kTrainedStripeCount + 1)) ==
         ErrorCode::kInvalidInput);
-  service.versions[0][block].back() ^= 1;
-  CHECK(catch_error_code([&] { blocks.install_base(block); }) == ErrorCode::kIntegrity);
-  service.versions[0][block].back() ^= 1;
+  const std::string patch = service.create_patch(block, 1, true);
+  service.versions[0][block][64] ^= 1;  // It is in stripe 159.
+  CHECK(install_patch(old, patch) == ErrorCode::kIntegrity);
+  service.versions[0][block][64] ^= 1;
   CHECK(directory.list_files("").empty());
-  blocks.install_base(block);
-  CHECK(install_patch(old, service.create_patch(block, 1, true)) == std::nullopt);
+  CHECK(install_patch(old, patch) == std::nullopt);
   CHECK(service.rebuild_block(directory, block, 1) == next);
-  directory.append_file(format_values_name(service.job, block, old), Bytes(2));
-  CHECK(install_patch(old, service.create_patch(block, 1, true)) == ErrorCode::kIntegrity);
-  CHECK(!service.has_revision(directory, block, 0));
+  directory.append_file(format_values_name(service.job, block, next), Bytes(2));
+  CHECK(install_patch(next, patch) == ErrorCode::kIntegrity);
+  CHECK(!service.has_revision(directory, block, 1));
 }
 
 TEST_CASE("a damaged ledger spends every budget and a damaged record resyncs every block") {
