@@ -6,7 +6,7 @@ BIN := $(VENV)/bin
 BUILD_PACKAGES := python3-venv g++
 DEMO_PACKAGES := $(BUILD_PACKAGES) iproute2 nftables
 # The native client's libraries that are not headers or sources alone. Its aarch64 builds need their arm64 packages.
-SDK_BINARY_PACKAGES := android-libboringssl android-libboringssl-dev
+SDK_BINARY_PACKAGES := android-libboringssl android-libboringssl-dev libutf8proc-dev
 SDK_TEST_PACKAGES := $(BUILD_PACKAGES) $(SDK_BINARY_PACKAGES) cmake ninja-build clang-19 libclang-rt-19-dev \
 	g++-aarch64-linux-gnu qemu-user doctest-dev nlohmann-json3-dev librust-blake3-dev
 # Some builds of Node.js include npm, and conflict with its package.

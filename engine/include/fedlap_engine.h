@@ -167,6 +167,13 @@ FEDLAP_API const char* fedlap_get_error(void);
 // Returns the name of kernels that this processor supports, fastest first, or NULL past the last.
 FEDLAP_API const char* fedlap_get_kernel_name(int64_t index);
 
+// Returns the size of value_count values, or -1 unless they are whole blocks of a fedlap_type.
+FEDLAP_API int64_t fedlap_count_bytes(int32_t type, int64_t value_count);
+
+// Dequantises stored values to output_type, which is FEDLAP_F32 or FEDLAP_BF16.
+FEDLAP_API int32_t fedlap_convert_values(int32_t type, const void* input, int64_t value_count,
+                                         int32_t output_type, void* output);
+
 FEDLAP_API int32_t fedlap_create_model(const fedlap_config* config, fedlap_model** model);
 FEDLAP_API void fedlap_destroy_model(fedlap_model* model);
 

@@ -5,6 +5,7 @@
 
 #include "error.h"
 #include "pass.h"
+#include "tensor_types.h"
 
 using fedlap::check_argument;
 using fedlap::check_range;
@@ -15,7 +16,7 @@ struct fedlap_model : fedlap::Model {
 
 namespace {
 
-constexpr int64_t kMaxThreadCount = 256;
+constexpr int64_t kMaxThreadCount = 256, kMaxValueCount = int64_t(1) << 56;
 
 thread_local char error_message[256];
 
@@ -42,6 +43,32 @@ const char* fedlap_get_error() {
 const char* fedlap_get_kernel_name(int64_t index) {
   const fedlap::Kernels* kernels = fedlap::get_supported_kernels(index);
   return kernels ? kernels->name : nullptr;
+}
+
+int64_t fedlap_count_bytes(int32_t type, int64_t value_count) {
+  const fedlap::BlockSize block = fedlap::get_block_size(type);
+  if (!block.value_count || value_count < 0 || value_count > kMaxValueCount) return -1;
+  return value_count % block.value_count ? -1 : value_count / block.value_count * block.size_bytes;
+}
+
+int32_t fedlap_convert_values(int32_t type, const void* input, int64_t value_count, int32_t output_type,
+                              void* output) {
+  return convert_errors([&] {
+    check_argument(input && output, "input or output is NULL");
+    check_argument(fedlap_count_bytes(type, value_count) >= 0, "value_count is not whole blocks of type");
+    check_argument(output_type == FEDLAP_F32 || output_type == FEDLAP_BF16,
+                   "output_type must be F32 or BF16");
+    const fedlap::Kernels& kernels = *fedlap::get_supported_kernels(0);
+    if (output_type == FEDLAP_F32)
+      return kernels.decode_to_floats(type, input, value_count, static_cast<float*>(output));
+    float floats[8 * FEDLAP_SEGMENT_SIZE];
+    for (int64_t first = 0; first < value_count; first += std::size(floats)) {
+      const int64_t count = std::min<int64_t>(std::size(floats), value_count - first);
+      kernels.decode_to_floats(type, static_cast<const uint8_t*>(input) + fedlap_count_bytes(type, first),
+                               count, floats);
+      kernels.encode_bfloat16(floats, count, static_cast<uint16_t*>(output) + first);
+    }
+  });
 }
 
 int32_t fedlap_create_model(const fedlap_config* config, fedlap_model** model) {

@@ -29,4 +29,11 @@ add_library(fedlap_blake3 STATIC ${blake3_sources})
 target_compile_options(fedlap_blake3 PRIVATE -w)
 target_include_directories(fedlap_blake3 SYSTEM PUBLIC ${BLAKE3_SOURCE_DIRECTORY})
 
-target_link_libraries(fedlap_core PUBLIC crypto PRIVATE fedlap_blake3)
+# utf8proc normalises the texts of the held-out split. An app's build defines its target first.
+if(NOT TARGET utf8proc)
+  find_library(UTF8PROC_LIBRARY libutf8proc.a REQUIRED)
+  add_library(utf8proc UNKNOWN IMPORTED)
+  set_target_properties(utf8proc PROPERTIES IMPORTED_LOCATION ${UTF8PROC_LIBRARY})
+endif()
+
+target_link_libraries(fedlap_core PUBLIC crypto PRIVATE fedlap_blake3 utf8proc)

@@ -96,6 +96,7 @@ Masking parse_masking(const JsonView& masking) {
   result.clip_level = masking["clip_level"].get_number(kMinPositive, 1e12);
   result.noise_multiplier = masking["noise_multiplier"].get_number(0, 1e4);
   result.rate_factor = masking["rate_factor"].get_number(kMinPositive, 1e12);
+  result.vector_rate_factor = masking["vector_rate_factor"].get_number_or(1, kMinPositive, 1e12);
   result.gain_clip = masking["gain_clip"].get_number_or(4, kMinPositive, 1e12);
   if (!masking["guarantee"].is_null()) result.guarantee = parse_guarantee(masking["guarantee"]);
   return result;
@@ -123,6 +124,7 @@ void parse_layout(const JsonView& layout, JobDescriptor& job) {
   const std::string type = layout["dtype"].get_string();
   check_input(type == "bfloat16" || type == "float16", "layout.dtype must be bfloat16 or float16");
   job.block_type = type == "bfloat16" ? BlockType::kBfloat16 : BlockType::kFloat16;
+  job.weight_rms = layout["weight_rms"].get_number(0, DBL_MAX);
   job.blocks = parse_items(layout["blocks"], parse_block);
   check_input(!job.blocks.empty() && job.blocks.size() <= kMaxBlockCount, "layout.blocks must have 1 to ",
               kMaxBlockCount, " items");
@@ -146,6 +148,7 @@ JobDescriptor parse_descriptor(std::string_view text) {
   check_input(job.schedule.size() == size_t(job.rounds), "the schedule has ", job.schedule.size(),
               " items for ", job.rounds, " rounds");
   job.learning_rate = root["learning_rate"].get_number(0, 10);
+  job.min_updates = root["min_updates"].get_integer(1, INT32_MAX);
   if (!root["masking"].is_null()) job.masking = parse_masking(root["masking"]);
   if (const JsonView comparison = root["comparison"]; !comparison.is_null()) {
     check_input(job.rounds == 1, "an evaluation job has ", job.rounds, " rounds, expected 1");

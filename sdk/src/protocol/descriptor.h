@@ -56,7 +56,7 @@ struct Masking {
   Bytes envelope_key, envelope_key_signature;
   int ring_bits, max_level, min_stripes, max_stripes, evaluation_set_count;
   int64_t min_sum_size;
-  double scale, clip_level, noise_multiplier, rate_factor, gain_clip;
+  double scale, clip_level, noise_multiplier, rate_factor, vector_rate_factor, gain_clip;
   std::optional<Guarantee> guarantee;
 };
 
@@ -79,12 +79,14 @@ struct JobDescriptor {
   std::vector<std::string> eligibility_attributes;
   // From `layout`.
   BlockType block_type;
+  double weight_rms;
   std::vector<BlockLayout> blocks;
   std::vector<Asset> assets;
   std::optional<ModelBase> base;
 
   std::vector<int> schedule;  // It has a valid block for each of `rounds`.
   double learning_rate;
+  int min_updates;
   std::optional<Masking> masking;
   std::optional<Comparison> comparison;
 

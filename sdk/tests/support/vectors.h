@@ -21,6 +21,13 @@ inline std::vector<JsonView> list_cases(const JsonView& array) {
   return array.list_items();
 }
 
+template <class Integer>
+std::vector<Integer> list_integers(const JsonView& array) {
+  std::vector<Integer> values;
+  for (const JsonView& item : array.list_items()) values.push_back(item.get_integer(-kMaxJsonInteger));
+  return values;
+}
+
 template <class Value>
 std::vector<Value> convert_bytes(const Bytes& bytes) {
   std::vector<Value> values(bytes.size() / sizeof(Value));
