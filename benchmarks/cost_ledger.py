@@ -16,7 +16,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from benchmarks.key_holders import ZeroUpdates, register_job, release_round, send_checks
+from benchmarks.zero_updates import ZeroUpdates, register_job, release_round, send_checks
 from fedlap.key_holder.server import KeyHolder
 from fedlap.operations import roles
 from fedlap.operations.cluster.changes import create_cluster
@@ -138,12 +138,14 @@ async def run_steps(directory: Path, nodes: ProbedNodes, options: argparse.Names
             *credentials, last = (issuer.issue_token("device", f"client-{index}") for index in indexes)
             updates, probe = ZeroUpdates(job, number, credentials), ZeroUpdates(job, number + 1, [last])
             with nodes.measure_step("round") as figures:
-                figures["verdict_seconds"] = await send_checks(aggregator, updates, options.round_seconds)
+                phases = (0.8 * options.round_seconds, 0.2 * options.round_seconds)
+                times = await send_checks([aggregator] * 8, updates, *phases, deadline_share=1.0)
+                figures["verdict_seconds"] = max(end - start for start, end in times)
                 figures |= await release_round(coordinator, updates)
             leader_id = await wait_for_leader(coordinator)
             with nodes.measure_step("from the leader's kill to the next verdict"):
                 nodes.kill_node(leader_id)
-                request = api.CheckRequest(probe.reference, tuple(probe.queries))
+                request = api.CheckRequest(probe.reference, probe.queries)
                 assert (await aggregator.check_updates(request, 10.0)).results[0].verdict == "accepted"
             if is_emptied := number == options.rounds:
                 shutil.rmtree(nodes.get_data_directory(leader_id))
