@@ -81,7 +81,9 @@ async def run_round(
     job_times, releases = zip(*await run_all(*map(run_job, rounds)), strict=True)
     end_time, new_leader_id = time.monotonic(), await coordinator.find_leader_id(5.0)
     completion_times, verdict_times = np.concatenate(job_times).T
-    cpu_ms = {key: 1e3 * (item - cpu_before[key]) / options.updates for key, item in read_cpu_seconds(nodes).items()}
+    cpu_ms = {
+        key: 1e3 * (item - cpu_before[key]) / options.updates for key, item in read_cpu_seconds(nodes).items()
+    }
     leader = psutil.Process(nodes.processes[new_leader_id].pid)
     if options.failover:
         start_key_holder(nodes, leader_id, options)
@@ -115,9 +117,14 @@ async def run_rounds(directory: Path, nodes: NodeProcesses, options: argparse.Na
             stack.push_async_callback(client.aclose)
         await nodes.wait_until_ready()
         count, issuer = options.updates // options.jobs, load_authority(nodes.directory).create_token_issuer()
-        jobs = [await register_job(coordinator, count, options.parameters, f"job-{x}") for x in range(options.jobs)]
+        jobs = [
+            await register_job(coordinator, count, options.parameters, f"job-{x}")
+            for x in range(options.jobs)
+        ]
         cpus, context = {*options.cpus, *options.driver_cpus}, multiprocessing.get_context("spawn")
-        executor = stack.enter_context(ProcessPoolExecutor(len(cpus), context, os.sched_setaffinity, (0, cpus)))
+        executor = stack.enter_context(
+            ProcessPoolExecutor(len(cpus), context, os.sched_setaffinity, (0, cpus))
+        )
         for number, rate in enumerate(options.rates, start=1):
             rounds = []
             for job in jobs:
@@ -137,10 +144,14 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--rates", type=float, nargs="+", default=[150, 800, 2400])
     parser.add_argument("--upload-seconds", type=float, default=1.0)
-    parser.add_argument("--deadline-share", type=float, default=0.0, help="Of uploads that end at the deadline.")
+    parser.add_argument(
+        "--deadline-share", type=float, default=0.0, help="Of uploads that end at the deadline."
+    )
     parser.add_argument("--failover", action="store_true")
     for name, owner in (("cpus", "all three key holders"), ("driver-cpus", "the aggregators")):
-        parser.add_argument(f"--{name}", type=int, nargs="+", default=os.sched_getaffinity(0), help=f"Of {owner}.")
+        parser.add_argument(
+            f"--{name}", type=int, nargs="+", default=os.sched_getaffinity(0), help=f"Of {owner}."
+        )
     options = parser.parse_args()
     logging.disable(logging.WARNING)
     with tempfile.TemporaryDirectory() as root:

@@ -24,6 +24,10 @@ async def test_budgets_after_a_slow_refresh_show_their_age_and_follow_a_submissi
     monkeypatch.setattr(budgets, "time", SimpleNamespace(monotonic=lambda: clock.now))
     monkeypatch.setattr(budgets, "fetch_budgets", fetch_budgets)
     await get_view()
+    # One slow refresh may be due to an outage of the key holders, so the next is not delayed.
+    clock.now += 5
+    await get_view()
+    assert clock.now == 21
     clock.now += 32
     assert await get_view() == budgets.BudgetView("Limit. These figures are 40 s old.", [[0]])
 

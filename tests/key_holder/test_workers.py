@@ -177,7 +177,9 @@ def test_a_worker_writes_no_core_dump_and_outlasts_the_signal_of_a_planned_stop(
     program = "from fedlap.key_holder.workers.process import *; main(); print(ctypes.CDLL(None).prctl(3))"
     own_socket, worker_socket = socket.socketpair()
     with own_socket, worker_socket:
-        worker = subprocess.Popen([sys.executable, "-c", program], stdin=worker_socket, stdout=subprocess.PIPE)
+        worker = subprocess.Popen(
+            [sys.executable, "-c", program], stdin=worker_socket, stdout=subprocess.PIPE
+        )
         own_socket.recv(1)
         os.kill(worker.pid, signal.SIGTERM)
     assert worker.communicate()[0] == b"0\n"  # PR_GET_DUMPABLE

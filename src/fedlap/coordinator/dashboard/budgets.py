@@ -12,7 +12,7 @@ from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.errors import FedlapError
 
 _MIN_REFRESH_SECONDS = 5.0
-# The interval between two refreshes, over the duration of one.
+# The interval between two refreshes, over the shorter duration of the last two. An outage prolongs only one.
 _REFRESH_FACTOR = 20
 _MAX_AGE_SECONDS = 60.0
 
@@ -29,6 +29,7 @@ class BudgetCache:
         self._job_phases: list[tuple[str, str]] = []
         """At the start of the latest refresh. Another job or phase changes the reservations."""
         self._task: asyncio.Task[None] | None = None
+        self._last_duration_seconds = 0.0
 
     def get_view(self, leader: Leader) -> BudgetView | None:
         """Return the latest result with its age, unless it is outdated. Start a refresh if one is due."""
@@ -51,4 +52,6 @@ class BudgetCache:
             return
         self._view, now = BudgetView(budgets.describe_limits(), budgets.create_table()), time.monotonic()
         self._fetched_at = start_time
-        self._refresh_at = now + max(_MIN_REFRESH_SECONDS, _REFRESH_FACTOR * (now - start_time))
+        duration_seconds = min(now - start_time, self._last_duration_seconds)
+        self._refresh_at = now + max(_MIN_REFRESH_SECONDS, _REFRESH_FACTOR * duration_seconds)
+        self._last_duration_seconds = now - start_time

@@ -289,7 +289,9 @@ class LinkMonitor:
             timeout_seconds = self._leadership.extend_link_timeout(
                 cause.code, own_request.timeout_seconds, _CONGESTED_LEADER_SLOWDOWN * follower_seconds
             )
-            if await self._key_holders.find_leader_id(timeout_seconds) is None:
+            # Key holders that have returned since this node's probe may have no leader yet.
+            reports = await self._key_holders.get_reports(timeout_seconds)
+            if select_leader_id(reports) is None and sum(bool(x.replica) for x in reports) < majority_count:
                 await self._leadership.resign(cause, follower_id)
 
     async def _run_probe(
@@ -305,9 +307,10 @@ class LinkMonitor:
             timeout_seconds = self._leadership.extend_link_timeout(
                 cause.code, own_request.timeout_seconds, _CONGESTED_LEADER_SLOWDOWN * follower_seconds
             )
-            if timeout_seconds > own_request.timeout_seconds:
-                longer_request = replace(own_request, timeout_seconds=timeout_seconds)
-                probe = await self._prober.probe_links(longer_request, {}, {})
+            # The peers may also have returned from an outage between the two probes.
+            probe = await self._prober.probe_links(
+                replace(own_request, timeout_seconds=timeout_seconds), {}, {}
+            )
             if probe.has_leader_failed():
                 await self._leadership.resign(cause, follower_id)
         else:
