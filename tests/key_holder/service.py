@@ -102,7 +102,7 @@ class KeyHolders:
     def __init__(self, policy, record):
         self.record, self.policy, self.authority = record, policy, create_authority()
         self.task = None
-        self.terms, self.get_time = (), time.time
+        self.terms, self.get_time, self.cpu_count = (), time.time, 2
 
     async def restart(self):
         """Replace the leader with one that knows only the record."""
@@ -117,7 +117,7 @@ class KeyHolders:
         self.leader = KeyHolderLeader(
             self.record,
             self.record,
-            2,
+            self.cpu_count,
             verifier,
             revocations,
             IDENTITY_KEY,

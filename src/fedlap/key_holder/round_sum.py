@@ -1,8 +1,9 @@
 """The leader's side of a round's sum of masks and noise, of which each worker holds a part."""
 
 import asyncio
+import functools
 import itertools
-from collections.abc import Iterable, Set
+from collections.abc import Awaitable, Callable, Iterable, Set
 
 import numpy as np
 
@@ -12,7 +13,7 @@ from fedlap.key_holder.mask_sums import Mask, NoiseSegment, Term, finish_sums, l
 from fedlap.key_holder.workers.pool import WorkerPool
 from fedlap.key_holder.workers.queue import Lane, TaskKind
 from fedlap.key_holder.workers.tasks import RoundSettings, RoundTasks
-from fedlap.key_holder.workers.transports import Worker
+from fedlap.key_holder.workers.transports import Worker, WorkerLostError
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.job import JobDescriptor
 
@@ -22,6 +23,7 @@ _COST_PER_MASK_WORD = 3e-10
 _COST_PER_NOISE_WORD = 3e-8
 # Every worker returns this many words at once.
 _READ_SIZE = 2**21
+_READ_ATTEMPT_COUNT = 4
 
 
 def count_round_sums(descriptor: JobDescriptor, round_number: int) -> int:
@@ -32,6 +34,19 @@ def _estimate_cost(term: Term) -> float:
     if isinstance(term, NoiseSegment):
         return _COST_PER_TERM + _COST_PER_NOISE_WORD * (term.stop - term.start)
     return _COST_PER_TERM + _COST_PER_MASK_WORD * term.sum_count
+
+
+async def _add_parts(sums: Words, start_calls: Callable[[], Awaitable[list[asyncio.Future[Words]]]]) -> None:
+    """Add the results of the calls to `sums`. The loss of a worker repeats them."""
+    for remaining_count in reversed(range(_READ_ATTEMPT_COUNT)):
+        try:
+            parts = await asyncio.gather(*await start_calls())
+            break
+        except WorkerLostError:
+            if not remaining_count:
+                raise
+    for part in parts:
+        sums += part
 
 
 class RoundSum:
@@ -85,36 +100,38 @@ class RoundSum:
 
     async def compute_check_words(self, masks: Set[Mask]) -> Words:
         """It skips the queue: only the masks that were not summed ahead cost anything, and few words each."""
-        await self._wait_for_workers(waits_for_terms=False)
-        calls = [
-            worker.run_task(
-                self._settings,
-                _COST_PER_TERM * len(share),
-                RoundTasks.compute_sums,
-                *(share, 0, FIRST_STATISTICS_SUM),
-            )
-            for worker, share in self._split_terms(masks).items()
-        ]
-        return await self._add_results(np.zeros(FIRST_STATISTICS_SUM, self._dtype), calls)
+
+        async def start_calls() -> list[asyncio.Future[Words]]:
+            await self._wait_for_workers(waits_for_terms=False)
+            method, arguments = RoundTasks.compute_sums, (0, FIRST_STATISTICS_SUM)
+            return [
+                worker.run_task(self._settings, _COST_PER_TERM * len(share), method, share, *arguments)
+                for worker, share in self._split_terms(masks).items()
+            ]
+
+        await _add_parts(sums := np.zeros(FIRST_STATISTICS_SUM, self._dtype), start_calls)
+        return sums
 
     async def read_sums(self, masks: Set[Mask], released_count: int, start: int, stop: int) -> Words:
         """Return the sums [start, stop) of `masks` minus the noise.
 
         From `released_count` on they hold no mask. Every call must have the same `masks`.
         """
+
+        async def start_calls(low: int, high: int) -> list[asyncio.Future[Words]]:
+            await self._select_terms(masks)
+            arguments = (RoundTasks.read_selected_sums, low, high, low < released_count)
+            return [
+                worker.run_task(self._settings, cost, *arguments)
+                for worker, cost in self._selection_costs.items()
+            ]
+
         first, last = start - start % 2, stop + stop % 2
         sums = np.zeros(last - first, self._dtype)
         bounds = sorted({*range(first, last, _READ_SIZE), min(max(released_count, first), last), last})
         async with self._read_lock:
             for low, high in itertools.pairwise(bounds):
-                await self._select_terms(masks)
-                calls = [
-                    worker.run_task(
-                        self._settings, cost, RoundTasks.read_selected_sums, low, high, low < released_count
-                    )
-                    for worker, cost in self._selection_costs.items()
-                ]
-                await self._add_results(sums[low - first : high - first], calls)
+                await _add_parts(sums[low - first : high - first], functools.partial(start_calls, low, high))
         finish_sums(sums, first, self._settings.descriptor.get_masking(), masks)
         return sums[start - first : stop - first]
 
@@ -154,9 +171,3 @@ class RoundSum:
         for term in terms:
             shares.setdefault(self._holders.get(term) or next(other_workers), []).append(term)
         return shares
-
-    @staticmethod
-    async def _add_results(sums: Words, calls: list[asyncio.Future[Words]]) -> Words:
-        for part in await asyncio.gather(*calls):
-            sums += part
-        return sums
