@@ -1,7 +1,7 @@
 """Three key-holder processes under the checks and releases of private jobs, without any upload.
 
-Each rate is one round, in uploads a second. A rate above the capacity measures it. With `--failover` the leader
-is killed at each round's deadline.
+Each rate is one round, in uploads a second. A rate above the capacity measures it. With `--failover` the
+leader is killed at each round's deadline.
 
 python -m benchmarks.key_holders --updates 10500 --rates 150 800 2400
 """

@@ -154,20 +154,24 @@ async def send_checks(
 
     Uploads start evenly within `start_seconds`. The last `deadline_share` of them end with the last one.
     """
-    loop, verdict_times = asyncio.get_running_loop(), list[tuple[float, float]]()
+    start_time, verdict_times, events = time.monotonic(), list[tuple[float, float]](), []
     rounds = [_OpenRound(updates, verdict_times) for _ in aggregators]
     for index, query in enumerate(updates.queries):
         open_round, upload, share = rounds[index % len(rounds)], _Upload(query), index / len(updates.queries)
-        loop.call_later(share * start_seconds, open_round.start_upload, upload)
+        events.append((share * start_seconds, open_round.start_upload, upload))
         end_seconds = (1 if share >= 1 - deadline_share else share) * start_seconds + upload_seconds
         is_complete = query.update_digest not in updates.abandoned_digests
-        loop.call_later(end_seconds, open_round.end_upload, upload, is_complete)
+        events.append((end_seconds, open_round.end_upload, upload, is_complete))
 
-    async def wait_for_verdicts() -> None:
+    async def run_uploads() -> None:
+        for seconds, function, *arguments in sorted(events, key=lambda event: event[0]):
+            if (delay_seconds := start_time + seconds - time.monotonic()) > 0:
+                await asyncio.sleep(delay_seconds)
+            function(*arguments)
         while len(verdict_times) < len(updates.contributions):
             await asyncio.sleep(0.01)
 
-    await run_until_first_exit(wait_for_verdicts(), run_all(*map(check_continuously, rounds, aggregators)))
+    await run_until_first_exit(run_uploads(), run_all(*map(check_continuously, rounds, aggregators)))
     return verdict_times
 
 
