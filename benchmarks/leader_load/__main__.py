@@ -53,7 +53,7 @@ from fedlap.transport.http_client import HttpClient, create_client_context
 COORDINATOR_IDS = ("coordinator-1", "coordinator-2", "coordinator-3")
 INVITED_PER_UPDATE = 1.25
 """The stub clients' invitations per update of clients_per_round. Each phase prints the real number."""
-FLEET_PER_UPDATE = 50
+FLEET_PER_CLIENT = 50
 PHASE_TIMEOUT_PERIODS = 3
 
 
@@ -90,6 +90,7 @@ class Benchmark:
         profile = create_access_profile(self.directory, "operator", "benchmark")
         async with OperatorClient(profile, retry_seconds=120) as operator:
             await self.submit_jobs(operator)
+            self.shared.has_idle_clients = True
             await run_until_first_exit(self.request_statuses(operator), self.measure_phases())
         lines = (line for key in COORDINATOR_IDS for line in self.read_log_entries(key))
         warnings = (re.sub(r"\d+", "N", item["message"]) for item in lines if item["level"].lower() != "info")
@@ -104,7 +105,9 @@ class Benchmark:
         shares = [1 / number for number in range(1, len(self.job_ids) + 1)]
         for job_id, share in zip(self.job_ids, shares, strict=True):
             size = round(self.options.clients / INVITED_PER_UPDATE * share / sum(shares))
-            spec = JobSpec(rounds=8, clients_per_round=size, fleet_size=FLEET_PER_UPDATE * size)
+            spec = JobSpec(
+                rounds=8, clients_per_round=size, fleet_size=FLEET_PER_CLIENT * self.options.clients
+            )
             await operator.submit_job(JobSubmission(job_id, spec, model), (self.directory / "model").joinpath)
 
     async def request_statuses(self, operator: OperatorClient) -> None:
@@ -240,7 +243,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as root:
         directory, policy = Path(root), PolicyOptions(max_epsilon=8)
         create_cluster(directory, "3", str(options.aggregators), options.base_port, None, "1", policy)
-        enrolled_count = 2 * FLEET_PER_UPDATE * options.clients
+        enrolled_count = FLEET_PER_CLIENT * options.clients
         update_node_settings(get_node_directory(directory, "key-holder-1"), enrolled_count=enrolled_count)
         nodes = NodeProcesses(directory)
         nodes.node_arguments = (str(Path(__file__).with_name("probed_node.py")),)

@@ -66,6 +66,7 @@ class SharedState:
 
     def __init__(self, train_seconds: float) -> None:
         self.train_seconds = train_seconds
+        self.has_idle_clients = False
         self.counts = collections.Counter()
         self.leader_ids: dict[int, str] = {}
         """By epoch."""
@@ -147,7 +148,7 @@ class StubAggregator:
             self.jobs[job_id].invite_clients(client_ids)
         self._contact_credit += seconds * min(sum(message.check_in_demand.values()), CHECK_INS_PER_SECOND)
         contact_count, self._contact_credit = divmod(self._contact_credit, 1)
-        contacts = tuple(create_first_contact() for _ in range(int(contact_count)))
+        contacts = tuple(create_first_contact() for _ in range(int(contact_count) * shared.has_idle_clients))
         max_count, reports = math.ceil(CHECK_INS_PER_SECOND * seconds), {}
         for job_id, job in self.jobs.items():
             if items := job.pop_reports(max_count, now):

@@ -1,5 +1,6 @@
 from msgspec.structs import replace
 
+from fedlap.coordinator.scheduling.client_table import ClientState
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state.service_state import record_cohorts, record_version
@@ -39,6 +40,16 @@ class ScheduledFleet:
         clients = self.scheduler.invitations.clients
         reports = [ClientReport(key, check_in, key in clients) for key, check_in in check_ins.items()]
         return self.scheduler.invitations.record_reports(reports, self.now)
+
+    def list_ready_ids(self):
+        clients = self.scheduler.invitations.clients
+        return clients.list_ids(clients.list_rows(ClientState.READY))
+
+    def classify_clients(self, patch_size_bytes):
+        invitations = self.scheduler.invitations
+        return dict(
+            zip(invitations.clients, invitations.classify_clients(patch_size_bytes, self.now), strict=True)
+        )
 
     def check_in_clients(self, client_ids):
         return self.send_reports({client_id: self.create_check_in(client_id) for client_id in client_ids})

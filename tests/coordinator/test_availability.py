@@ -2,10 +2,11 @@
 
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.scheduling.client_table import ClientTable
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.selection import select_cohort
 from fedlap.protocol.device_messages import CheckIn, LinkRates
@@ -133,6 +134,10 @@ def test_new_clients_get_the_ratio_of_upload_rates_to_those_of_a_catch_up():
 
 def test_a_client_that_trains_half_of_its_steps_leaves_after_half_of_the_rounds():
     fleet = ScheduledFleet(15)
-    ready = [InvitedClient(key, CheckIn(contributed_rounds=5), 0, 0, 0, 0) for key in ("a", "b")]
-    slow = InvitedClient("slow", CheckIn(contributed_rounds=3), 0, 0, 0, 0, step_share=0.5)
-    assert select_cohort(fleet.descriptor, [slow, *ready], {}, 5, (), 2) == (("a", "b"), {"slow"})
+    clients = ClientTable()
+    for client_id, round_count in (("slow", 3), ("a", 5), ("b", 5)):
+        report = CheckIn(contributed_rounds=round_count)
+        clients.record_report(clients.add_client(client_id, report, 0), report, 0, 1, 0)
+    clients.step_share[clients["slow"]] = 0.5
+    cohort = select_cohort(fleet.descriptor, clients, clients.list_rows(), np.ones(3), 5, (), 2)
+    assert cohort == (("a", "b"), {"slow"})

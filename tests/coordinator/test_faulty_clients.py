@@ -82,7 +82,8 @@ def test_the_pace_of_a_replacement_that_reports_none_excludes_the_wait_before_it
         for _ in range(2):
             fleet.record_change(scheduler.decide_action(fleet.now))
     scheduler.record_progress(oldest, ProgressReported({"unpaced"}), fleet.now + TRAIN_SECONDS)
-    assert scheduler.invitations.clients["unpaced"].pace.train_seconds == pytest.approx(TRAIN_SECONDS)
+    clients = scheduler.invitations.clients
+    assert clients.pace_seconds[clients["unpaced"]] == pytest.approx(TRAIN_SECONDS)
 
 
 @pytest.mark.parametrize("interruption", ["failover", "pause", "absence"])
@@ -177,9 +178,9 @@ def test_the_pace_of_a_client_that_reports_none_excludes_an_outage():
     scheduler, oldest = fleet.scheduler, fleet.scheduler.open_rounds[0]
     for outage in (Reason("key_holders_unavailable", ""), None):
         scheduler.record_outage(outage, fleet.now + 3600)
-    client = scheduler.invitations.clients[oldest.client_ids[0]]
-    scheduler.record_progress(oldest, ProgressReported({client.client_id}), fleet.now + 3601)
-    assert (client.has_delivered, client.pace) == (True, None)
+    clients, client_id = scheduler.invitations.clients, oldest.client_ids[0]
+    scheduler.record_progress(oldest, ProgressReported({client_id}), fleet.now + 3601)
+    assert (clients.has_delivered[clients[client_id]], clients.pace_round[clients[client_id]]) == (True, -1)
 
 
 @pytest.mark.parametrize("seed", range(5))

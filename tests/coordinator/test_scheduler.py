@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.coordinator.scheduling.client_table import ClientState
 from fedlap.coordinator.scheduling.round_machine import ProgressReported
 from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.scheduling.selection import count_required_clients
@@ -77,13 +78,13 @@ def test_stalled_former_member_becomes_ready_again_only_if_clients_are_lacking(i
     fleet.advance_time(0)
     invitations, (stalled_id, *other_ids) = fleet.scheduler.invitations, fleet.job.cohorts[0].client_ids
     cohorts = tuple(Cohort(cohort.round, tuple(other_ids)) for cohort in fleet.job.cohorts)
-    invitations.refresh_readiness(0.0, set(), [stalled_id], fleet.now)
-    invitations.apply_record(replace(fleet.job, cohorts=cohorts), (), False, set())
+    invitations.refresh_readiness(0.0, [stalled_id], fleet.now)
+    invitations.apply_record(replace(fleet.job, cohorts=cohorts), (), False)
 
     for _ in range(2):
-        invitations.refresh_readiness(0.0, set(), other_ids if is_short else [], fleet.now)
+        invitations.refresh_readiness(0.0, other_ids if is_short else [], fleet.now)
 
-    assert (stalled_id in {client.client_id for client in invitations.readiness.ready}) == is_short
+    assert (stalled_id in fleet.list_ready_ids()) == is_short
 
 
 def test_stalled_member_of_only_the_next_round_becomes_ready_for_the_oldest():
@@ -91,13 +92,13 @@ def test_stalled_member_of_only_the_next_round_becomes_ready_for_the_oldest():
     fleet.advance_time(0)
     invitations, (stalled_id, *other_ids) = fleet.scheduler.invitations, fleet.job.cohorts[0].client_ids
     cohorts = (Cohort(1, tuple(other_ids)), Cohort(2, (stalled_id, *other_ids)))
-    invitations.refresh_readiness(0.0, set(), [stalled_id], fleet.now)
-    invitations.apply_record(replace(fleet.job, cohorts=cohorts), (), False, set())
+    invitations.refresh_readiness(0.0, [stalled_id], fleet.now)
+    invitations.apply_record(replace(fleet.job, cohorts=cohorts), (), False)
 
     for _ in range(2):
-        invitations.refresh_readiness(0.0, set(), other_ids, fleet.now)
+        invitations.refresh_readiness(0.0, other_ids, fleet.now)
 
-    assert stalled_id in {client.client_id for client in invitations.readiness.ready}
+    assert stalled_id in fleet.list_ready_ids()
 
 
 def test_planning_changes_nothing_before_its_commit():
@@ -222,7 +223,7 @@ def test_back_to_back_commits_keep_the_cohort():
     fleet.commit_round()
     patch_size_bytes = fleet.job.history[-1].patch_size_bytes
     fleet.send_reports(dict.fromkeys(fleet.contributions, CheckIn("job", 1, patch_size_bytes)))
-    assert len(fleet.scheduler.invitations.classify_clients(patch_size_bytes, fleet.now).ready) == 11
+    assert list(fleet.classify_clients(patch_size_bytes).values()) == [ClientState.READY] * 11
 
 
 def test_clients_that_still_catch_up_are_released_with_the_last_cohort():
@@ -255,8 +256,8 @@ def test_a_long_catch_up_is_progress_although_the_first_report_had_nothing_pendi
     for remaining_bytes in range(10**9, 10**8, -(10**7)):
         fleet.now += 1
         fleet.send_reports({"returning": CheckIn("job", 5, remaining_bytes)})
-    readiness = fleet.scheduler.invitations.classify_clients(1e5, fleet.now)
-    assert [client.client_id for client in readiness.catching_up] == ["returning"]
+    states = fleet.classify_clients(1e5)
+    assert [key for key, state in states.items() if state == ClientState.CATCHING_UP] == ["returning"]
 
 
 def test_absent_clients_are_replaced_only_once():
@@ -284,7 +285,7 @@ def test_members_that_deliver_only_the_newer_round_do_not_count_as_supply():
     fleet.scheduler.record_progress(newer, ProgressReported(set(newer.client_ids)), fleet.now)
     for _ in range(20):
         fleet.advance_time(0)
-    ready_ids = {client.client_id for client in fleet.scheduler.invitations.readiness.ready}
+    ready_ids = set(fleet.list_ready_ids())
     assert len(ready_ids - set(older.client_ids)) >= 10
 
 
@@ -309,7 +310,7 @@ def test_a_round_that_lacks_clients_invites_one_whose_budget_ends_with_it(is_des
     invitations = Scheduler(job, record, 0.0).invitations
     reports = [ClientReport(f"client-{index}", CheckIn("job", 0, 0), False) for index in range(10)]
     invitations.record_reports([] if is_deserted else reports, 0.0)
-    invitations.refresh_readiness(1.0, set(), [], 0.0)
+    invitations.refresh_readiness(1.0, [], 0.0)
     check_in = CheckIn("job", 0, 0, budget=BudgetReport(0.1, remaining_rounds=1))
     assert invitations.record_reports([ClientReport("last", check_in, False)], 0.0) == expected_ids
 
@@ -386,7 +387,7 @@ def test_members_whose_deliveries_close_each_round_are_not_stalled():
         fleet.advance_time(TRAIN_SECONDS - 1)
         fleet.commit_round(is_immediate=True)
     fleet.advance_time(0)
-    assert len(fleet.scheduler.invitations.readiness.ready) == 11
+    assert fleet.scheduler.invitations.ready_count == 11
 
 
 @pytest.mark.parametrize(("withdrawn_count", "expected_size"), [(1, 12), (12, 0)])
@@ -399,7 +400,7 @@ def test_clients_that_withdraw_after_the_last_refresh_are_not_in_the_first_cohor
         reports = [ClientReport(key, CheckIn("job", 0, 0), now > 1) for key in client_ids]
         scheduler.invitations.record_reports(reports, now)
         scheduler.refresh_plans(now)
-    assert len(scheduler.invitations.readiness.ready) == 13
+    assert scheduler.invitations.ready_count == 13
     withdrawal = CheckIn("job", is_available=False)
     reports = [ClientReport(key, withdrawal, True) for key in client_ids[:withdrawn_count]]
     scheduler.invitations.record_reports(reports, 2.0)

@@ -87,11 +87,11 @@ def test_period_follows_the_budget_without_taking_its_steps_for_lost_ones(monkey
 
 def test_period_of_an_unmeasured_block_lies_between_those_of_its_neighbours():
     fleet = ScheduledFleet(11)
-    estimator, clients = fleet.scheduler.estimator, fleet.scheduler.invitations.clients.values()
     fleet.advance_time(0)
+    estimator, rows = fleet.scheduler.estimator, fleet.scheduler.invitations.clients.list_rows()
     estimator.block_seconds = {0: 8.0, 2: 6.0, 4: 4.0}
 
-    assert [estimator.estimate_fleet(clients, block).train_seconds[0] for block in (1, 3)] == [7.0, 5.0]
+    assert [estimator.estimate_fleet(rows, block).train_seconds[0] for block in (1, 3)] == [7.0, 5.0]
 
 
 def test_deadline_allows_for_the_delay_of_uploads():

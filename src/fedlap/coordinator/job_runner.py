@@ -160,7 +160,7 @@ class JobRunner:
                 for item in self.scheduler.open_rounds
                 if self._job_state != "ended"
             ),
-            unassigned_ids=invitations.list_unassigned_ids(),
+            unassigned_ids=tuple(invitations.list_unassigned_ids()),
             uninvited_ids=tuple(self._uninvited_ids),
             aggregator_weights=dict(self.weights),
             fleet_rates=self.scheduler.plan.rates if self.scheduler.plan else None,
@@ -205,7 +205,7 @@ class JobRunner:
             self._report_progress()
             self._pool.sample_load(self.job_id, self._load, get_time())
             has_new_deadline = self.scheduler.refresh_plans(get_time())
-            self.outcomes.record_readiness(self.member_ids)
+            self.outcomes.record_readiness()
             limits = {item.number: self._limit_stripes(item) for item in self.scheduler.open_rounds}
             if has_new_deadline or any(announced_limits.get(key) != limit for key, limit in limits.items()):
                 announced_limits = limits
@@ -371,7 +371,7 @@ class JobRunner:
             counted_count=len(version.contributions),
             step_budget=self._get_reduced_budget(open_round),
             scheduled_steps=sum(contribution.step_count for contribution in version.contributions),
-            prefetching_count=len(self.scheduler.invitations.readiness.catching_up),
+            prefetching_count=self.scheduler.invitations.catching_up_count,
             patch_size_bytes=version.manifest.change.patch_size_bytes if version.manifest.change else 0,
             refusal_counts=self._pool.count_refusals(self.job_id, open_round.number),
             released_share=released_share,

@@ -111,10 +111,12 @@ class ProgressWatch:
         max_seconds = _compute_max_wait(max(estimates, default=UNMEASURED_SECONDS))
         if scheduler is None:
             return JobProgress(wait_seconds, max_seconds)
-        code, readiness = scheduler.reason.code, scheduler.invitations.readiness
-        present_count = len(readiness.ready) + len(readiness.catching_up) + len(readiness.stalled)
+        code, invitations = scheduler.reason.code, scheduler.invitations
+        present_count = invitations.ready_count + invitations.catching_up_count + invitations.stalled_count
         lacks_clients = code in _CLIENT_CODES and present_count < scheduler.descriptor.min_updates
-        if not job.history and (readiness.catching_up or (code in _NORMAL_CODES and not lacks_clients)):
+        if not job.history and (
+            invitations.catching_up_count or (code in _NORMAL_CODES and not lacks_clients)
+        ):
             model_bytes = sum(block.size_bytes for block in scheduler.descriptor.layout.blocks)
             max_seconds += _LOAD_SECONDS + model_bytes / _DOWNLOAD_BYTES_PER_SECOND
         return JobProgress(wait_seconds, max_seconds, lacks_clients)

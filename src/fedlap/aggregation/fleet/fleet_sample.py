@@ -98,10 +98,15 @@ class FleetSample:
         self.discard_expired_clients(now)
         client_id, check_in = report.client_id, report.check_in
         is_unable, is_loaded = is_unable_to_train(check_in), check_in.pending_bytes is not None
-        client = SampledClient(client_id, report.token_id, now - report.age_seconds, is_unable=is_unable)
         if job_id is not None and guarantee is not None:
             self._recent_jobs[job_id] = version, now
-        if self.present.is_sampled(client_id):
+        is_present, reason_code = self.present.is_sampled(client_id), _find_failure(check_in, version)
+        is_measured = is_unable or (check_in.budget is not None and (is_loaded or check_in.refusal))
+        is_measured = job_id is not None and is_measured and self._open_job(job_id).is_sampled(client_id)
+        if not (is_present or is_measured or reason_code or self._has_failure(job_id, client_id)):
+            return  # Most reports of a large fleet end here.
+        client = SampledClient(client_id, report.token_id, now - report.age_seconds, is_unable=is_unable)
+        if is_present:
             known = self.present.values.get(client_id, client)
             self._record_failure(ALL_JOBS, None, client)
             _merge_client(
@@ -116,13 +121,12 @@ class FleetSample:
                     first_versions={key: number for key, (number, _) in self._recent_jobs.items()},
                 ),
             )
-        if job_id is not None and (reason_code := _find_failure(check_in, version)):
+        if job_id is not None and reason_code:
             message = check_in.refusal.message if check_in.refusal else ""
             failed_client = replace(client, attributes=check_in.attributes, message=message)
             self._record_failure(job_id, reason_code, failed_client)
         elif job_id is not None:
             self._record_failure(job_id, None, client)
-        is_measured = is_unable or (check_in.budget is not None and (is_loaded or check_in.refusal))
         if job_id is not None and is_measured:
             budget = None if is_unable else check_in.budget
             if budget and guarantee:
@@ -168,7 +172,8 @@ class FleetSample:
         return self.present.weight * sum(not self.present.values[key].is_unable for key in client_ids)
 
     def is_revoked(self, client_id: str, token_id: str) -> bool:
-        return any(key in self.revocations for key in list_token_keys(client_id, token_id))
+        keys = list_token_keys(client_id, token_id) if self.revocation_change_count else ()
+        return any(map(self.revocations.__contains__, keys))
 
     def apply_revocations(self, revocations: Container[str], change_count: int) -> None:
         """`change_count` identifies their content. A client counts again with another token."""
@@ -213,7 +218,7 @@ class FleetSample:
         for job_id, part in ((None, snapshot.present), *snapshot.measured.items()):
             sample = self.present if job_id is None else self.measured.setdefault(job_id, ClientSample())
             sample.raise_bit_count(part.bit_count)
-            for client in part.clients:
+            for client in (item for item in part.clients if sample.is_sampled(item.client_id)):
                 client = replace(client, seen_at=client.seen_at + now)
                 if not self.is_revoked(client.client_id, client.token_id):
                     _merge_client(sample, client)
@@ -225,10 +230,15 @@ class FleetSample:
                 for client in part.clients:
                     if code == "revoked" or not self.is_revoked(client.client_id, client.token_id):
                         self._record_failure(job_id, code, replace(client, seen_at=client.seen_at + now))
-        for client in self.present.values.values():
+        for client in self.present.values.values() if ALL_JOBS in self.failures else ():
             self._record_failure(ALL_JOBS, None, client)
         self._limit_jobs(_MAX_JOB_COUNT)
         self._next_expiry_at = -math.inf
+
+    def _has_failure(self, job_id: str | None, client_id: str) -> bool:
+        return job_id in self.failures and any(
+            client_id in item.values for item in self.failures[job_id].values()
+        )
 
     def _record_failure(self, job_id: str, reason_code: str | None, client: SampledClient) -> None:
         """Replace the client's earlier failure in `job_id`. A `reason_code` of None only deletes it."""

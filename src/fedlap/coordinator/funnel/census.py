@@ -7,8 +7,10 @@ from the fleet's sample. So the work does not grow with the fleet.
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+import numpy as np
+
 from fedlap.aggregation.fleet.fleet_sample import ALL_JOBS, FleetSample
-from fedlap.coordinator.funnel.outcomes import COUNTED
+from fedlap.coordinator.funnel.outcomes import REASON_CODES
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.state.service_state import JobRecord
 from fedlap.protocol.eligibility import describe_condition, meets_condition
@@ -27,33 +29,43 @@ class CensusEntry(NamedTuple):
     weight: int
     """The clients for which the entry stands."""
     is_estimate: bool
+    entry_count: int = 1
+    """The equal entries for which it stands."""
 
 
 def classify_known_clients(
     job_id: str, fleet: FleetSample, runner: JobRunner | None
-) -> dict[str, CensusEntry]:
-    """Return by id the clients that have a failure, or take part in the job."""
-    entries = {
+) -> tuple[list[CensusEntry], Callable[[str], bool]]:
+    """Return the clients that have a failure or take part in the job, and a test for their ids."""
+    failed = {
         key: CensusEntry(code, client.message, client.attributes, 1 << sample.bit_count, sample.bit_count > 0)
         for scope in (job_id, ALL_JOBS)
         for code, sample in fleet.failures.get(scope, {}).items()
         for key, client in sample.values.items()
     }
-    if runner is not None:
-        is_estimate = runner.outcomes.is_estimate
-        outage, withdrawn_ids = runner.scheduler.outage, runner.scheduler.invitations.withdrawn_ids
-        for client, code in runner.outcomes.classify_clients(runner.member_ids):
-            detail = ""
-            if runner.is_running and code == COUNTED and client.client_id in withdrawn_ids:
-                code = "withdrawn"
-            if outage and code in _OUTAGE_SYMPTOMS:
-                code, detail = "outage", outage.message[:_MAX_CONDITION_LENGTH]
-            is_current = client.client_id not in entries if runner.is_running else code == COUNTED
-            if is_current:
-                entries[client.client_id] = CensusEntry(
-                    code, detail, client.report.attributes, 1, is_estimate
-                )
-    return entries
+    if runner is None:
+        return list(failed.values()), failed.__contains__
+    clients, outage = runner.scheduler.invitations.clients, runner.scheduler.outage
+    codes = runner.outcomes.classify_clients(runner.is_running)
+
+    def has_code(client_id: str) -> bool:
+        return (row := clients.find_row(client_id)) is not None and codes.item(row) != 0
+
+    if runner.is_running:
+        codes[clients.find_rows(failed, has_former=True)] = 0
+    entries = [entry for key, entry in failed.items() if not has_code(key)]
+    rows = np.flatnonzero(codes)
+    groups, counts = np.unique(
+        clients.attributes_index[rows] * len(REASON_CODES) + codes[rows], return_counts=True
+    )
+    for group, count in zip(groups.tolist(), counts.tolist(), strict=True):
+        attributes_index, code_index = divmod(group, len(REASON_CODES))
+        code, detail = REASON_CODES[code_index], ""
+        if outage and code in _OUTAGE_SYMPTOMS:
+            code, detail = "outage", outage.message[:_MAX_CONDITION_LENGTH]
+        attributes = clients.attribute_sets[attributes_index]
+        entries.append(CensusEntry(code, detail, attributes, 1, runner.outcomes.is_estimate, count))
+    return entries, lambda client_id: client_id in failed or has_code(client_id)
 
 
 def classify_fleet(
@@ -82,12 +94,12 @@ def classify_fleet(
         is_too_short = client.task_end_seconds is not None and client.task_end_seconds < min_task_seconds
         return "task_too_short" if is_too_short else "not_invited", ""
 
-    entries, weight = classify_known_clients(job.job_id, fleet, runner), fleet.present.weight
+    (entries, is_known), weight = classify_known_clients(job.job_id, fleet, runner), fleet.present.weight
     return [
-        *entries.values(),
+        *entries,
         *(
             CensusEntry(*classify_client(client), client.attributes, weight, weight > 1)
             for client_id, client in fleet.present.values.items()
-            if client_id not in entries
+            if not is_known(client_id)
         ),
     ]

@@ -1,73 +1,85 @@
 """The state of a job's invited clients, and the outcome of its latest round for each member. No I/O."""
 
-from collections.abc import Collection, Iterator, Set
+from collections.abc import Collection
 
-from fedlap.coordinator.scheduling.client_registry import InvitedClient
+import numpy as np
+
+from fedlap.coordinator.scheduling.client_table import ClientState, Flags, Integers
 from fedlap.coordinator.scheduling.invitations import Invitations
 
 COUNTED = "counted"
 """In place of a reason code: the client's update is in the latest version."""
+REASON_CODES = (
+    *("", COUNTED, "training", "standby", "loading"),
+    *("withdrawn", "dropped_out", "no_update", "load_stalled", "offline"),
+)
+"""The columns `fault` and `outcome` hold indices into it."""
+_INDEXES = {code: index for index, code in enumerate(REASON_CODES)}
 
 
 class ClientOutcomes:
+    """A client's fault outlasts the invitation, which the scheduler ends because of it."""
+
     def __init__(self, invitations: Invitations) -> None:
-        self._invitations = invitations
-        self._readiness = invitations.readiness
-        self._clients: dict[str, InvitedClient] = {}
-        """Those that were invited at any time since the latest commit, or members of its round."""
-        self._faults: dict[str, str] = {}
-        """By client id. They outlast the invitation, which the scheduler ends because of them."""
-        self._round_outcomes: dict[str, str] = {}
+        self._invitations, self._clients = invitations, invitations.clients
+        self._refresh_count = invitations.refresh_count
+        self._has_commit = False
 
     @property
     def is_estimate(self) -> bool:
         """Until its first commit, a new leader relies on the clients' reports of their contributions."""
-        return self._invitations.latest_version > 0 and not self._round_outcomes
+        return self._invitations.latest_version > 0 and not self._has_commit
 
-    def record_readiness(self, member_ids: Set[str]) -> None:
-        if (readiness := self._invitations.readiness) is self._readiness:
+    def record_readiness(self) -> None:
+        if self._refresh_count == self._invitations.refresh_count:
             return
-        self._readiness = readiness
-        self._clients |= self._invitations.clients
-        for client in readiness.ready if self._faults else ():
-            # A member that has failed is ready again after a restart, but has recovered only if it delivers.
-            if client.has_delivered or self._faults.get(client.client_id) in ("offline", "load_stalled"):
-                self._faults.pop(client.client_id, None)
-        for client in readiness.stalled:
-            is_loaded = client.was_assigned and client.report.pending_bytes is not None
-            self._faults[client.client_id] = "no_update" if is_loaded else "load_stalled"
-        for client in readiness.absent:
-            if client.client_id in member_ids:
-                self._faults[client.client_id] = "dropped_out"
-            else:
-                self._faults.setdefault(client.client_id, "offline")
+        self._refresh_count, clients = self._invitations.refresh_count, self._clients
+        # A member that has failed is ready again after a restart, but has recovered only if it delivers.
+        rows = clients.list_rows(ClientState.READY)
+        is_resolved = (clients.fault[rows] == _INDEXES["offline"]) | (
+            clients.fault[rows] == _INDEXES["load_stalled"]
+        )
+        clients.fault[rows[clients.has_delivered[rows] | is_resolved]] = 0
+        rows = clients.list_rows(ClientState.STALLED)
+        is_loaded = clients.was_assigned[rows] & ~np.isnan(clients.pending_bytes[rows])
+        clients.fault[rows] = np.where(is_loaded, _INDEXES["no_update"], _INDEXES["load_stalled"])
+        rows = clients.list_rows(ClientState.ABSENT)
+        clients.fault[rows[clients.fault[rows] == 0]] = _INDEXES["offline"]
+        clients.fault[rows[clients.member_bits[rows] != 0]] = _INDEXES["dropped_out"]
 
     def record_commit(self, member_ids: Collection[str], counted_ids: Collection[str], now: float) -> None:
-        invited = self._invitations.clients
+        clients, self._has_commit = self._clients, True
+        rows = clients.find_rows(member_ids, has_former=True)
+        is_former, faults = clients.state[rows] == ClientState.FORMER, clients.fault[rows]
+        clients.outcome[:] = 0
+        clients.outcome[rows] = np.select(
+            [is_former & (faults != 0), is_former, now > clients.get_expected_times(rows)],
+            [faults, _INDEXES["withdrawn"], _INDEXES["dropped_out"]],
+            _INDEXES["no_update"],
+        )
+        rows = clients.find_rows(counted_ids, has_former=True)
+        clients.outcome[rows], clients.fault[rows] = _INDEXES[COUNTED], 0
 
-        def find_reason_code(client_id: str) -> str:
-            if (client := invited.get(client_id)) is None:
-                return self._faults.get(client_id, "withdrawn")
-            return "dropped_out" if now > client.expected_until else "no_update"
-
-        outcomes = {key: find_reason_code(key) for key in member_ids} | dict.fromkeys(counted_ids, COUNTED)
-        self._round_outcomes = outcomes
-        retained_ids = outcomes.keys() | self._invitations.withdrawn_ids
-        self._clients = {key: self._clients[key] for key in retained_ids & self._clients.keys()} | invited
-        self._faults = {
-            key: code
-            for key, code in self._faults.items()
-            if key in self._clients and outcomes.get(key) != COUNTED
-        }
-
-    def classify_clients(self, member_ids: Set[str]) -> Iterator[tuple[InvitedClient, str]]:
-        """Yield each client with its reason code, or with COUNTED."""
-        invited, is_estimate = self._invitations.clients, self.is_estimate
-        ready_ids = {client.client_id for client in self._readiness.ready}
-        for client_id, client in (self._clients | invited).items():
-            if code := self._faults.get(client_id) or self._round_outcomes.get(client_id):
-                yield client, code
-            elif client_id in invited and client_id in member_ids:
-                yield client, COUNTED if is_estimate and client.report.contributed_rounds else "training"
-            elif client_id in invited:
-                yield client, "standby" if client_id in ready_ids else "loading"
+    def classify_clients(self, is_running: bool) -> Integers:
+        """Return, by row of the client table, an index into REASON_CODES. A row without a client has 0."""
+        clients = self._clients
+        rows = np.arange(clients.row_count)
+        states, is_member = clients.state[rows], clients.member_bits[rows] != 0
+        faults, outcomes = clients.fault[rows], clients.outcome[rows]
+        is_presumed = is_member & (clients.contributed_rounds[rows] > 0) & self.is_estimate
+        conditions: list[tuple[Flags, Integers | int]] = [
+            (faults != 0, faults),
+            (outcomes != 0, outcomes),
+            (states == ClientState.FORMER, 0),
+            (is_presumed, _INDEXES[COUNTED]),
+            (is_member, _INDEXES["training"]),
+            (states == ClientState.READY, _INDEXES["standby"]),
+        ]
+        codes = np.select(
+            [item for item, _ in conditions], [code for _, code in conditions], _INDEXES["loading"]
+        )
+        if not is_running:
+            return np.where(codes == _INDEXES[COUNTED], codes, 0)
+        rows = clients.find_rows(self._invitations.withdrawn_ids, has_former=True)
+        codes[rows[codes[rows] == _INDEXES[COUNTED]]] = _INDEXES["withdrawn"]
+        return codes

@@ -21,8 +21,8 @@ _REFUSAL_CODES = ("revoked", "policy", "no_examples", "budget_spent")
 _ROUND_FAULT_CODES = ("load_stalled", "dropped_out", "no_update")
 # These concern every job. Any other code is given only to a client that was offered the job.
 _FLEET_CODES = ("token_expired", "revoked", "format")
-# A summary of this many clients takes about a millisecond, and is then reused for a second.
-_CLIENTS_PER_CACHED_SECOND = 1000
+# A summary of this many entries takes about a millisecond, and is then reused for a second.
+_ENTRIES_PER_CACHED_SECOND = 1000
 
 FailureSummary = tuple[tuple[RefusalSummary, ...], tuple[str, ...]]
 """JobStatus.client_refusals and client_faults."""
@@ -40,18 +40,18 @@ class _Tally:
 
 def _tally_entries(entries: Iterable[CensusEntry], by: str) -> dict[str, _Tally]:
     tallies = defaultdict[str, _Tally](_Tally)
-    groups = Counter((item[0], item[1], item[2].get(by, ""), item[3], item[4]) for item in entries)
-    for (code, detail, value, weight, is_estimate), count in groups.items():
-        tallies[code].value_counts[value] += weight * count
-        tallies[code].detail_counts[detail] += weight * count
-        tallies[code].is_estimate |= is_estimate
+    for code, detail, attributes, weight, is_estimate, count in entries:
+        tally = tallies[code]
+        tally.value_counts[attributes.get(by, "")] += weight * count
+        tally.detail_counts[detail] += weight * count
+        tally.is_estimate |= is_estimate
     return {code: tallies[code] for code in (*LOSS_REASONS, COUNTED) if code in tallies}
 
 
 def create_funnel(
     job_id: str, latest_version: int, entries: list[CensusEntry], enrolled_count: int, by: str
 ) -> Funnel:
-    if (unseen_count := enrolled_count - sum(entry.weight for entry in entries)) > 0:
+    if (unseen_count := enrolled_count - sum(entry.weight * entry.entry_count for entry in entries)) > 0:
         is_estimate = any(entry.weight > 1 for entry in entries)
         entries = [*entries, CensusEntry("not_seen", "", {}, unseen_count, is_estimate)]
     tallies = _tally_entries(entries, by)
@@ -121,7 +121,7 @@ class FailureSummaries:
     def get_summary(self, fleet: FleetSample, runner: JobRunner, now: float) -> FailureSummary:
         summary, expiry_time = self._summaries.get(runner, (((), ()), now))
         if now >= expiry_time:
-            entries = classify_known_clients(runner.job_id, fleet, runner).values()
+            entries, _ = classify_known_clients(runner.job_id, fleet, runner)
             summary = summarise_failures(entries, fleet.present.estimate_count())
-            self._summaries[runner] = summary, now + len(entries) // _CLIENTS_PER_CACHED_SECOND
+            self._summaries[runner] = summary, now + len(entries) // _ENTRIES_PER_CACHED_SECOND
         return summary

@@ -6,11 +6,13 @@ The others are assumed to be like the measured ones were at first. See journal/p
 
 import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Set
+
+import numpy as np
 
 from fedlap.aggregation.fleet.fleet_sample import ClientSample, FleetSample, is_unable_to_train
 from fedlap.aggregation.privacy.budget import USABLE_BUDGET_SHARE
-from fedlap.coordinator.state.service_state import Cohort
+from fedlap.coordinator.scheduling.client_table import ClientTable, Integers, Rows
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import BudgetReport
@@ -30,14 +32,14 @@ class BudgetSupply:
     def __init__(self, job: JobDescriptor, fleet: FleetSample) -> None:
         self._job = job
         self._fleet = fleet
-        self._member_ids: dict[int, set[str]] = {}
+        self._member_ids: Mapping[int, Set[str]] = {}
         """By open round."""
         self._recorded_remainders: dict[str, float] = {}
         """By client, the cost that the key holders' ledger left it before round 1."""
         self.read_sample()
 
-    def record_cohorts(self, cohorts: Sequence[Cohort]) -> None:
-        self._member_ids = {cohort.round: set(cohort.client_ids) for cohort in cohorts}
+    def record_cohorts(self, member_ids: Mapping[int, Set[str]]) -> None:
+        self._member_ids = member_ids
 
     def list_unchecked_ids(self) -> list[str]:
         """Return the measured clients whose reports record_remainders has not yet limited."""
@@ -94,6 +96,10 @@ class BudgetSupply:
         if check_in.budget is None:
             return max(self._initial_client_counts, default=0)
         return self._count_unassigned_rounds(client_id, check_in.budget)
+
+    def list_affordable_counts(self, clients: ClientTable, rows: Rows) -> Integers:
+        counts = map(self.get_affordable_count, clients.client_id[rows], clients.report[rows])
+        return np.fromiter(counts, np.int64, len(rows))
 
     def get_sampled_count(self, client_id: str) -> int:
         """The same from the client's last report in the sample, or 0 if it has none."""

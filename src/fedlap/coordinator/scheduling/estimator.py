@@ -1,8 +1,8 @@
 """One model of the clients' times: log training time = block cost + client offset. No I/O."""
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Collection, Mapping, Sequence
+from collections import deque
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from statistics import median, median_low
 
@@ -10,7 +10,7 @@ import numpy as np
 
 from fedlap.aggregation import create_scheme
 from fedlap.aggregation.sizing.upload_margin import compute_planned_size
-from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.scheduling.client_table import ClientTable, Floats, Rows
 from fedlap.coordinator.scheduling.planner import (
     UNMEASURED_DELIVERY_SHARE,
     UNMEASURED_SECONDS,
@@ -42,8 +42,8 @@ _WORK_FACTOR_ROUNDS = 8
 
 
 class FleetEstimator:
-    def __init__(self, job: JobDescriptor, block_seconds: Mapping[int, float]) -> None:
-        self._job = job
+    def __init__(self, job: JobDescriptor, block_seconds: Mapping[int, float], clients: ClientTable) -> None:
+        self._job, self._clients = job, clients
         self._scheme = create_scheme(job, "0" * 64)
         self._min_report_count = self._smallest_quorum = min(_ROBUST_SAMPLE_COUNT, job.min_updates)
         self.block_seconds = dict(block_seconds)
@@ -67,36 +67,42 @@ class FleetEstimator:
             for block, seconds in self.block_seconds.items()
         }
 
-    def fit_reports(self, clients: Collection[InvitedClient], round_numbers: range, now: float) -> None:
+    def fit_reports(self, round_numbers: range, now: float) -> None:
         """Fit the blocks' costs and the clients' offsets to the members' paces in `round_numbers`."""
-        members = [client for client in clients if client.was_assigned]
-        present_count = sum(now <= client.present_until for client in members)
+        clients = self._clients
+        rows = clients.list_rows()
+        rows = rows[clients.was_assigned[rows]]
+        present_count = int(np.count_nonzero(now <= clients.present_until[rows]))
         # Up to three members need only min_updates reports, so that one without a pace prevents no plan.
         self._smallest_quorum = min(_ROBUST_SAMPLE_COUNT, max(self._job.min_updates, present_count - 1))
         self._min_report_count = max(self._smallest_quorum, math.ceil(_QUORUM_SHARE * present_count))
-        reports_by_round: defaultdict[int, list[tuple[InvitedClient, float]]] = defaultdict(list)
-        for client in members:
-            # After a failover the fast members are already in the newer round, whose block may be unmeasured.
-            finished_pace = client.report.finished_pace if client.offset is None else None
-            for number, pace in {item.round: item for item in (finished_pace, client.pace) if item}.items():
-                if number in round_numbers:
-                    reports_by_round[number].append((client, math.log(pace.train_seconds)))
-        for round_number, reports in sorted(reports_by_round.items()):
-            block = self._job.get_block(round_number)
-            samples = [value - client.offset for client, value in reports if client.offset is not None]
-            if len(samples) < self._min_report_count and block not in self.block_seconds:
-                samples += [value - self._default_offset for item, value in reports if item.offset is None]
-            if len(samples) >= self._min_report_count:
-                if len(samples) < _ROBUST_SAMPLE_COUNT:
-                    samples.append(math.log(self._get_block_seconds(block)))
-                self.block_seconds[block] = math.exp(_limit_logarithm(median(samples)))
-            for client, value in reports if block in self.block_seconds else ():
-                offset = _limit_logarithm(value - math.log(self.block_seconds[block]))
-                previous = offset if client.offset is None else client.offset
-                client.offset = previous + _OFFSET_GAIN * (offset - previous)
-            offsets = [client.offset for client in members if client.offset is not None]
-            if len(offsets) >= _ROBUST_SAMPLE_COUNT:
-                self._default_offset = median(offsets)
+        # After a failover the fast members are already in the newer round, whose block may be unmeasured.
+        finished_rounds = np.where(np.isnan(clients.offset[rows]), clients.finished_round[rows], -1)
+        for number in round_numbers:
+            has_pace = clients.pace_round[rows] == number
+            if (is_reported := has_pace | (finished_rounds == number)).any():
+                seconds = np.where(has_pace, clients.pace_seconds[rows], clients.finished_seconds[rows])
+                self._fit_block(self._job.get_block(number), rows[is_reported], np.log(seconds[is_reported]))
+                offsets = clients.offset[rows]
+                if len(offsets := offsets[~np.isnan(offsets)]) >= _ROBUST_SAMPLE_COUNT:
+                    self._default_offset = float(np.median(offsets))
+
+    def _fit_block(self, block: int, rows: Rows, log_seconds: Floats) -> None:
+        old_offsets = self._clients.offset[rows]
+        is_new = np.isnan(old_offsets)
+        samples = (log_seconds - old_offsets)[~is_new]
+        if len(samples) < self._min_report_count and block not in self.block_seconds:
+            samples = np.append(samples, log_seconds[is_new] - self._default_offset)
+        if len(samples) >= self._min_report_count:
+            if len(samples) < _ROBUST_SAMPLE_COUNT:
+                samples = np.append(samples, math.log(self._get_block_seconds(block)))
+            self.block_seconds[block] = math.exp(_limit_logarithm(float(np.median(samples))))
+        if block in self.block_seconds:
+            offsets = log_seconds - math.log(self.block_seconds[block])
+            offsets = offsets.clip(-_MAX_LOG_SECONDS, _MAX_LOG_SECONDS)
+            self._clients.offset[rows] = np.where(
+                is_new, offsets, old_offsets + _OFFSET_GAIN * (offsets - old_offsets)
+            )
 
     def record_history(self, summaries: Sequence[RoundSummary]) -> None:
         """Take the commit time, the delivery share and the patch size from the latest rounds."""
@@ -122,35 +128,31 @@ class FleetEstimator:
         if plan.modelled_work > 0:
             self._work_factors.append(work / plan.modelled_work)
 
-    def estimate_fleet(
-        self, clients: Collection[InvitedClient], block: int, budget_share: float = 1.0
-    ) -> FleetEstimate | None:
-        """Return the times of `clients` for `block`, or None while too few of them are measured."""
-        sample = [client for client in clients if client.offset is not None]
+    def estimate_fleet(self, rows: Rows, block: int, budget_share: float = 1.0) -> FleetEstimate | None:
+        """Return the times of the clients in `rows` for `block`, or None while too few are measured."""
+        clients = self._clients
+        sample = rows[~np.isnan(clients.offset[rows])]
         if len(sample) >= self._min_report_count:
             # A stratified sample has the quantiles of all offsets.
-            sample.sort(key=lambda client: client.offset or 0.0)
+            sample = sample[np.argsort(clients.offset[sample], kind="stable")]
             stride = math.ceil(len(sample) / _MAX_SAMPLE_COUNT)
             sample, self._needs_hints = sample[stride // 2 :: stride], False
-        elif self._needs_hints and any(client.was_assigned for client in clients):
-            sample = []
+        elif self._needs_hints and clients.was_assigned[rows].any():
+            sample = sample[:0]
         else:
             return None
-        offsets = [client.offset or 0.0 for client in sample] or [0.0]
-        self._median_offset = compute_median(np.array(offsets))
-        upload = self._find_median_rate([client.report.upload_bytes_per_second for client in sample])
-        download = self._find_median_rate([client.report.download_bytes_per_second for client in sample])
+        self._median_offset = compute_median(clients.offset[sample]) if sample.size else 0.0
+        uploads, first_downloads = clients.upload_rate[sample], clients.first_download_rate[sample]
+        upload, download = map(self._find_median_rate, (uploads, clients.download_rate[sample]))
         # A client without an upload rate scales the fleet's by the download rate of its catch-up.
-        ratios = [
-            client.first_download_rate / client.report.upload_bytes_per_second
-            for client in sample
-            if client.first_download_rate and client.report.upload_bytes_per_second
-        ]
+        has_ratio = (uploads > 0) & (first_downloads > 0)
+        ratios = first_downloads[has_ratio] / uploads[has_ratio]
         if upload and download and len(ratios) >= max(_ROBUST_SAMPLE_COUNT, _RATIO_SHARE * len(sample)):
-            download = min(max(upload * median(ratios), download), _MAX_CATCH_UP_FACTOR * download)
+            download = min(max(upload * float(np.median(ratios)), download), _MAX_CATCH_UP_FACTOR * download)
         self._rates = LinkRates(round(upload), round(download or upload)) if upload else None
         # One client cannot move the lower median.
-        self._delay_seconds = median_low([item.pace.delay_seconds for item in sample if item.pace] or [0.0])
+        delays = clients.delay_seconds[sample[clients.pace_round[sample] >= 0]]
+        self._delay_seconds = median_low(delays.tolist() or [0.0])
         seconds = budget_share * self._get_block_seconds(block) * math.exp(self._median_offset)
         fleet = self.estimate_clients(sample, block, seconds)
         if upload:
@@ -158,25 +160,21 @@ class FleetEstimator:
         min_seconds = _UNMEASURED_UPLOAD_SHARE * fleet.train_seconds
         return replace(fleet, min_upload_seconds=min_seconds, preferred_upload_seconds=fleet.train_seconds)
 
-    def estimate_clients(
-        self, clients: Sequence[InvitedClient], block: int, median_train_seconds: float = 1.0
-    ) -> FleetEstimate:
+    def estimate_clients(self, rows: Rows, block: int, median_train_seconds: float = 1.0) -> FleetEstimate:
         """Whatever a client has not measured is the median of the latest `estimate_fleet`."""
-        offsets = [0.0 if item.offset is None else item.offset - self._median_offset for item in clients]
-        uploads = downloads = [math.inf]
+        offsets = self._clients.offset[rows] - self._median_offset if rows.size else np.zeros(1)
+        uploads = downloads = np.full(1, math.inf)
         if rates := self._rates:
-            downloads = [item.report.download_bytes_per_second or rates.download for item in clients]
-            uploads = [
-                item.report.upload_bytes_per_second or download * rates.upload / rates.download
-                for item, download in zip(clients, downloads, strict=True)
-            ]
+            uploads, downloads = self._clients.upload_rate[rows], self._clients.download_rate[rows]
+            downloads = np.where(downloads, downloads, rates.download)
+            uploads = np.where(uploads, uploads, downloads * rates.upload / rates.download)
         parameter_count, widths = self._job.layout.blocks[block].parameter_count, self._scheme.widths
         preferred_seconds, min_seconds = (
             np.divide(compute_planned_size(self._scheme, parameter_count, width), uploads)
             for width in (widths[0], widths[-1])
         )
         return FleetEstimate(
-            train_seconds=median_train_seconds * np.exp(offsets or [0.0]),
+            train_seconds=median_train_seconds * np.exp(np.where(np.isnan(offsets), 0.0, offsets)),
             download_seconds=np.divide(self.patch_size_bytes, downloads) + self._unmeasured_seconds,
             min_upload_seconds=min_seconds,
             preferred_upload_seconds=preferred_seconds,
@@ -192,11 +190,11 @@ class FleetEstimator:
         blocks, seconds = zip(*sorted(self.block_seconds.items()) or [(0, UNMEASURED_SECONDS)], strict=True)
         return float(np.interp(block, blocks, seconds))
 
-    def _find_median_rate(self, rates: list[float | None]) -> float | None:
+    def _find_median_rate(self, rates: Floats) -> float | None:
         """Return None while few links are measured."""
-        known_rates = [rate for rate in rates if rate]
+        known_rates = rates[rates > 0]
         has_quorum = len(known_rates) >= max(self._smallest_quorum, _QUORUM_SHARE * len(rates))
-        return median(known_rates) if has_quorum else None
+        return float(np.median(known_rates)) if has_quorum else None
 
 
 def _compute_commit_seconds(previous: RoundSummary | None, summary: RoundSummary) -> float:

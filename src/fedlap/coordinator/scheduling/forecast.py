@@ -4,12 +4,11 @@ A client loses steps if it is still busy with earlier rounds, or if its task end
 so a standby client takes that round instead. See journal/availability.md.
 """
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.scheduling.client_table import ClientTable, Flags, Rows
 from fedlap.coordinator.scheduling.planner import FleetEstimate, PeriodPlan, Seconds
 
 MIN_FIT = 0.2
@@ -32,19 +31,16 @@ class RoundSpan(NamedTuple):
 
 
 class Forecast:
-    """Every array has one element per client."""
+    """Every array has one element per element of `rows`."""
 
-    def __init__(self, clients: Sequence[InvitedClient], times: FleetEstimate) -> None:
+    def __init__(self, clients: ClientTable, rows: Rows, times: FleetEstimate) -> None:
         """`times.train_seconds` is relative to the median client."""
-        self.clients, self._times = clients, times
-        self.idle_times: Seconds = np.array([client.idle_at for client in clients])
-        self._task_ends: Seconds = np.array([client.task_end for client in clients])
-        self._is_unmeasured = np.array([not client.report.upload_bytes_per_second for client in clients])
+        self.rows, self._times = rows, times
+        self.idle_times, self._task_ends = clients.idle_at[rows], clients.task_end[rows]
+        self._is_unmeasured = clients.upload_rate[rows] == 0
 
-    def add_round(self, span: RoundSpan, client_ids: Sequence[str]) -> None:
-        """Let the clients in `client_ids` train the round."""
-        member_ids = set(client_ids)
-        is_member = [client.client_id in member_ids for client in self.clients]
+    def add_round(self, span: RoundSpan, is_member: Flags) -> None:
+        """Let the members train the round."""
         start_times = np.maximum(self.idle_times, span.opened_at + self._times.download_seconds)
         end_times = start_times + self._compute_seconds(span, self.idle_times, self._task_ends)
         self.idle_times = np.where(is_member, end_times, self.idle_times)
@@ -64,9 +60,7 @@ class Forecast:
         """Return the share of its steps that each idle client would train with the median link."""
         plan = span.plan
         seconds = max(span.deadline - span.opened_at - plan.transfer_seconds, plan.compute_seconds)
-        return np.minimum(
-            seconds / (plan.train_seconds * self._times.train_seconds), np.ones(len(self.clients))
-        )
+        return np.minimum(seconds / (plan.train_seconds * self._times.train_seconds), np.ones(len(self.rows)))
 
     def _divide_seconds(self, seconds: Seconds | float, span: RoundSpan) -> Seconds:
         """A client whose link leaves no time for a step has nothing to lose."""

@@ -1,16 +1,25 @@
-"""The table of invited clients, its timeouts, and the decision on each uninvited one. No I/O."""
+"""The timeouts of a job's invited clients, and the decision on each uninvited one. No I/O."""
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
 from statistics import median
+
+import numpy as np
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.aggregation.fleet.hash_sample import ClientCounter
 from fedlap.coordinator.allocation.job_share import HeldClient
 from fedlap.coordinator.allocation.rules import ClientStatus
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
-from fedlap.coordinator.scheduling.client_registry import ClientReadiness, InvitedClient, get_task_end
+from fedlap.coordinator.scheduling.client_table import (
+    ClientState,
+    ClientTable,
+    Flags,
+    Integers,
+    Rows,
+    get_task_end,
+)
 from fedlap.coordinator.scheduling.planner import (
     UNMEASURED_SECONDS,
     compute_first_cohort_size,
@@ -54,6 +63,13 @@ _UNPROVEN_LOAD_FACTOR = 4
 _ABSENCE_ROUNDS = 8
 # A client that was released without progress is invited in the next rounds only if others are lacking.
 _EXCLUSION_ROUNDS = 50
+# Without a commit, the table drops its former clients once it has this many rows per invited or planned one.
+_MAX_ROW_FACTOR = 16
+_HELD_STATUSES = {
+    ClientState.READY: ClientStatus.READY,
+    ClientState.CATCHING_UP: ClientStatus.LOADING,
+    ClientState.STALLED: ClientStatus.STALLED,
+}
 
 
 class Invitations:
@@ -62,7 +78,6 @@ class Invitations:
         self._fleet = fleet
         self._revocation_change_count = 0
         self._member_ids: set[str] = set()
-        self._oldest_member_ids: set[str] = set()
         self._exhausted = ClientCounter()
         """Clients that have reported too little privacy budget for the oldest open round."""
         self._excluded_until: dict[str, int] = {}
@@ -87,12 +102,11 @@ class Invitations:
         """Changes only with a deadline, because clients learn the timeouts from an announcement."""
         sizes = [len(cohort.client_ids) for cohort in record.cohorts] or [compute_first_cohort_size(job)]
         self.cohort_size = max(*sizes, job.spec.clients_per_round)
-        self.clients: dict[str, InvitedClient] = {}
+        self.clients = ClientTable(has_budgets=job.guarantee is not None)
+        self.refresh_count = 0
         self.withdrawn_ids: set[str] = set()
         self.surplus_ids: set[str] = set()
         """Members that were released for another job. Only a lack of min_updates invites them again."""
-        self.leaving: dict[str, InvitedClient] = {}
-        """Members that were released while they were ready. They stay for their open round."""
         self.min_task_end: float | None = None
         """An earlier end leaves a new client no useful round. None until the period is known."""
         self.invite_before = -math.inf
@@ -111,8 +125,6 @@ class Invitations:
         """The budgets cannot pay for the planned cohort, so clients with more budget replace members."""
         self._replaceable_counts: list[int] = []
         """Then the members' affordable rounds, descending. Each invitation removes the last one."""
-        self._readiness = ClientReadiness()
-        self._has_removed_clients = False
         self.latest_version = 0
         self._grown_at = now
         """When more clients were ready than ever before."""
@@ -120,12 +132,25 @@ class Invitations:
         """When fewer than min_updates were last ready."""
 
     @property
-    def readiness(self) -> ClientReadiness:
-        """That of the last refresh, without the clients whose invitations have ended since."""
-        if self._has_removed_clients:
-            self._readiness.retain_clients(self.clients)
-            self._has_removed_clients = False
-        return self._readiness
+    def ready_count(self) -> int:
+        """Like the other counts: at the last refresh, without the invitations that have ended since."""
+        return self.clients.count_clients(ClientState.READY)
+
+    @property
+    def catching_up_count(self) -> int:
+        return self.clients.count_clients(ClientState.CATCHING_UP)
+
+    @property
+    def stalled_count(self) -> int:
+        return self.clients.count_clients(ClientState.STALLED)
+
+    @property
+    def absent_count(self) -> int:
+        return self.clients.count_clients(ClientState.ABSENT)
+
+    @property
+    def present_count(self) -> int:
+        return len(self.clients) - self.absent_count
 
     @property
     def round_seconds(self) -> float:
@@ -134,14 +159,6 @@ class Invitations:
     @property
     def stall_timeout_seconds(self) -> float:
         return compute_stall_timeout(self.period_seconds) if self.period_seconds else UNMEASURED_SECONDS
-
-    @property
-    def present_count(self) -> int:
-        return len(self.clients) - len(self.readiness.absent)
-
-    @property
-    def stalled_count(self) -> int:
-        return len(self.readiness.stalled)
 
     @property
     def report_interval_seconds(self) -> float:
@@ -157,52 +174,47 @@ class Invitations:
     @property
     def lacks_privacy_budget(self) -> bool:
         """Whether some clients cannot pay for the oldest open round, and too few of the invited ones can."""
-        reports = (client.report for client in self.clients.values())
-        paying_reports = (item for item in reports if self._can_pay(item) and not item.is_credential_refused)
-        return bool(self._exhausted.values) and len(list(paying_reports)) < self._job.min_updates
+        if not self._exhausted.values:
+            return False
+        rows = self.clients.list_rows()
+        is_paying = self._can_pay_rows(rows) & ~self.clients.is_credential_refused[rows]
+        return int(np.count_nonzero(is_paying)) < self._job.min_updates
 
     def has_client(self, client_id: str) -> bool:
         return client_id in self.clients
 
     def list_held_clients(self) -> list[HeldClient]:
         """Return the present clients: the members before the others, and then by their contributions."""
-        readiness, first_round = self.readiness, self.latest_version + 1
+        clients, first_round = self.clients, self.latest_version + 1
         rounds = range(first_round, min(first_round + self._job.open_round_count, self._job.spec.rounds) + 1)
-
-        def classify_ready_client(client: InvitedClient) -> ClientStatus:
-            is_proven = client.has_delivered and client.capacity > 0
-            is_proven = is_proven and can_afford(self._job, client.report, rounds)
-            return ClientStatus.PROVEN if is_proven else ClientStatus.READY
-
-        entries = [
-            *((client, classify_ready_client(client)) for client in readiness.ready),
-            *((client, ClientStatus.LOADING) for client in readiness.catching_up),
-            *((client, ClientStatus.STALLED) for client in readiness.stalled),
+        rows = clients.list_rows(*_HELD_STATUSES)
+        rows = rows[
+            np.lexsort(
+                (clients.state[rows], clients.contributed_rounds[rows], clients.member_bits[rows] == 0)
+            )
         ]
-        entries.sort(
-            key=lambda item: (item[0].client_id not in self._member_ids, item[0].report.contributed_rounds)
-        )
-        return [HeldClient(client.client_id, client.report, status) for client, status in entries]
+        is_proven = (clients.state[rows] == ClientState.READY) & clients.has_delivered[rows]
+        is_proven &= (clients.capacity[rows] > 0) & clients.can_afford(rows, rounds)
+        statuses = np.array([_HELD_STATUSES.get(state) for state in ClientState], object)[clients.state[rows]]
+        statuses[is_proven] = ClientStatus.PROVEN
+        return list(map(HeldClient, clients.client_id[rows], clients.report[rows], statuses))
 
     def find_load_progress_time(self, invited_before: float) -> float:
         """Return when a first load last began, advanced or ended, among the clients invited before then."""
-        clients = (client for client in self.clients.values() if client.invited_at < invited_before)
-        return max((max(item.invited_at, item.load_progress_at) for item in clients), default=-math.inf)
+        clients, rows = self.clients, self.clients.list_rows()
+        times = np.maximum(clients.invited_at[rows], clients.load_progress_at[rows])
+        return float(times.max(where=clients.invited_at[rows] < invited_before, initial=-math.inf))
 
-    def list_refused_ids(self) -> set[str]:
-        """Return the invited clients whose credential the key holders refuse."""
-        return {key for key, client in self.clients.items() if client.report.is_credential_refused}
-
-    def list_unassigned_ids(self) -> tuple[str, ...]:
-        return tuple(self.clients.keys() - self._member_ids)
+    def list_unassigned_ids(self) -> set[str]:
+        rows = self.clients.list_rows()
+        return set(self.clients.list_ids(rows[self.clients.member_bits[rows] == 0]))
 
     def describe_readiness(self) -> str:
-        readiness = self.readiness
         parts = [
-            f"{format_count(len(readiness.ready), 'invited client is', 'invited clients are')} ready, "
-            f"{format_count(len(readiness.catching_up), 'is', 'are')} loading the "
-            f"model, {format_count(len(readiness.stalled), 'makes', 'make')} no progress "
-            f"and {format_count(len(readiness.absent), 'is', 'are')} absent"
+            f"{format_count(self.ready_count, 'invited client is', 'invited clients are')} ready, "
+            f"{format_count(self.catching_up_count, 'is', 'are')} loading the "
+            f"model, {format_count(self.stalled_count, 'makes', 'make')} no progress "
+            f"and {format_count(self.absent_count, 'is', 'are')} absent"
         ]
         if exhausted_count := self._exhausted.estimate_count():
             clients = format_count(exhausted_count, "client has", "clients have")
@@ -216,9 +228,9 @@ class Invitations:
 
     def describe_budget_shortage(self) -> str | None:
         """Return why round 1 does not open although min_updates clients are ready."""
-        if self._member_ids or len(self.readiness.ready) < self._job.min_updates:
+        if self._member_ids or self._job.spec.fleet_size or self.ready_count < self._job.min_updates:
             return None
-        loading_ids = {client.client_id for client in self.readiness.catching_up}
+        loading_ids = self.clients.list_ids(self.clients.list_rows(ClientState.CATCHING_UP))
         return self.supply.describe_shortage(sum(map(self.supply.is_unmeasured, loading_ids)))
 
     def record_reports(
@@ -229,13 +241,13 @@ class Invitations:
         A replacement is invited without a vacancy, because another job needs one of the invited clients.
         """
         timeout_seconds = self.report_interval_seconds + self.stall_timeout_seconds / 2
-        invited_ids = []
+        clients, invited_ids = self.clients, []
         for report in reports:
             client_id, check_in = report.client_id, report.check_in
             # A report can be older than the revocation of its token.
             if self._fleet.is_revoked(client_id, report.token_id):
                 continue
-            client = self.clients.get(client_id)
+            row = clients.get_row(client_id)
             self._fleet.record_report(
                 report,
                 self._job.job_id,
@@ -247,9 +259,9 @@ class Invitations:
             self._exhausted.record_client(client_id, not self._can_pay(check_in))
             if not check_in.is_available or check_in.task_end_seconds == 0:
                 if (
-                    client is not None
-                    and not client.has_delivered
-                    and now < client.task_end - timeout_seconds
+                    row is not None
+                    and not clients.has_delivered[row]
+                    and now < clients.task_end[row] - timeout_seconds
                 ):
                     # Otherwise one client could spend the whole catch-up budget by withdrawing and returning.
                     self._excluded_until[client_id] = self.latest_version + _EXCLUSION_ROUNDS
@@ -258,30 +270,34 @@ class Invitations:
                 self.withdraw_client(client_id)
                 continue
             self.withdrawn_ids.discard(client_id)
-            if client is None and (
-                report.is_inherited or self._try_invite_client(report, now, is_replacement)
-            ):
-                client = self.clients[client_id] = InvitedClient(client_id, check_in, now, now, now, now)
-                client.was_assigned = client_id in self._member_ids
-                client.failure_count = self._count_failures(report)
+            if row is None and (report.is_inherited or self._try_invite_client(report, now, is_replacement)):
+                row, failure_count = (
+                    clients.add_client(client_id, check_in, now),
+                    self._count_failures(report),
+                )
+                clients.failure_count[row] = failure_count
                 self._invitation_counts[client_id] += 1
-                self._supply_counts[client.failure_count] += 1
-                self._capacities[client.failure_count] += 1
-            if leaving := self.leaving.get(client_id):
-                leaving.present_until = now - report.age_seconds + timeout_seconds
-            if client is not None:
-                client.token_id = report.token_id
-                client.restart_download(check_in, self._max_growth_bytes)
-                client.record_report(check_in, now - report.age_seconds, timeout_seconds)
-            if (report.is_inherited or not report.is_invited) and (client or client_id in self._member_ids):
+                self._supply_counts[failure_count] += 1
+                self._capacities[failure_count] += 1
+            reported_at = now - report.age_seconds
+            if row is not None:
+                clients.token_id[row] = report.token_id
+                clients.record_report(row, check_in, reported_at, timeout_seconds, self._max_growth_bytes)
+            elif (former_row := clients.find_row(client_id)) is not None:
+                clients.present_until[former_row] = reported_at + timeout_seconds
+            if (report.is_inherited or not report.is_invited) and (
+                row is not None or client_id in self._member_ids
+            ):
                 invited_ids.append(client_id)
         return invited_ids
 
     def withdraw_client(self, client_id: str) -> None:
         """End the invitation without a failure. The client will not deliver its open rounds."""
-        self._remove_client(client_id)
-        self.leaving.pop(client_id, None)
-        self.withdrawn_ids |= {client_id} & self._member_ids
+        self.clients.remove_client(client_id)
+        if (row := self.clients.find_row(client_id)) is not None:
+            self.clients.is_leaving[row] = False
+        if client_id in self._member_ids:
+            self.withdrawn_ids.add(client_id)
 
     def apply_revocations(self) -> bool:
         """Treat the revoked clients as withdrawn. Return whether the fleet's revocations have changed."""
@@ -290,165 +306,180 @@ class Invitations:
             return False
         self._revocation_change_count = fleet.revocation_change_count
         for client_id in {*self.clients, *self._member_ids, *self._exhausted.values}:
-            client = self.clients.get(client_id)
-            _, *client_keys = list_token_keys(client_id, client.token_id if client else "")
+            row = self.clients.get_row(client_id)
+            token_id = "" if row is None else self.clients.token_id[row]
+            _, *client_keys = list_token_keys(client_id, token_id)
             if any(key in fleet.revocations for key in client_keys):
                 self.withdraw_client(client_id)
                 self._exhausted.values.pop(client_id, None)
             # A member whose token is revoked stays invited, since it may be about to get another.
             elif (
-                client and client_id not in self._member_ids and fleet.is_revoked(client_id, client.token_id)
+                row is not None
+                and client_id not in self._member_ids
+                and fleet.is_revoked(client_id, token_id)
             ):
-                self._remove_client(client_id)
+                self.clients.remove_client(client_id)
         return True
 
-    def classify_clients(self, patch_size_bytes: float, now: float) -> ClientReadiness:
-        readiness = ClientReadiness()
+    def classify_clients(self, patch_size_bytes: float, now: float) -> Integers:
+        """Return the present ClientState of each of `clients.list_rows()`."""
+        clients, rows = self.clients, self.clients.list_rows()
         stalled_before = now - max(_PROGRESS_ROUNDS * (self.period_seconds or 0.0), self._load_seconds)
-        for client in self.clients.values():
-            is_ready = client.is_ready(self.latest_version, patch_size_bytes, now)
-            is_stalled = client.progress_at + client.suspension_seconds < stalled_before
-            if now > client.expected_until:
-                readiness.absent.append(client)
-            elif is_stalled and (client.was_assigned or not is_ready):
-                readiness.stalled.append(client)
-            else:
-                (readiness.ready if is_ready else readiness.catching_up).append(client)
-        return readiness
+        is_ready = clients.is_ready(rows, self.latest_version, patch_size_bytes, now)
+        is_stalled = clients.progress_at[rows] + clients.suspension_seconds[rows] < stalled_before
+        states = np.where(is_ready, ClientState.READY, ClientState.CATCHING_UP)
+        states[is_stalled & (clients.was_assigned[rows] | ~is_ready)] = ClientState.STALLED
+        states[now > clients.get_expected_times(rows)] = ClientState.ABSENT
+        return states
 
-    def refresh_readiness(
-        self, patch_size_bytes: float, delivered_ids: Set[str], stalled_ids: Sequence[str], now: float
-    ) -> None:
+    def refresh_readiness(self, patch_size_bytes: float, stalled_ids: Sequence[str], now: float) -> None:
         """`stalled_ids` hold up a round, whatever progress they report."""
-        for client_id in delivered_ids & self.clients.keys():
-            self.clients[client_id].progress_at = now
-        for client_id in self.clients.keys() & stalled_ids:
-            self.clients[client_id].progress_at = -math.inf
-        for client in list(self.clients.values()):
-            if now > min(client.task_end, client.expected_until + _ABSENCE_ROUNDS * self.round_seconds):
-                self.withdraw_client(client.client_id)
-            elif self.min_task_end is None and client.task_end < math.inf:
-                # Round 1 takes the longest of several tasks, because nobody knows how long it will be.
-                client.capacity = 1 / _MAX_INVITATION_FACTOR
-        self._readiness = readiness = self.classify_clients(patch_size_bytes, now)
-        for client in readiness.ready:
-            if client.client_id not in self._member_ids:
-                client.progress_at = client.idle_at = now
-        for client in readiness.stalled:
-            if client.load_seconds is None and not client.was_assigned:
-                self._fleet.record_load_failure(client.client_id, client.token_id, self._job.job_id, now)
-            # Only the oldest round is extended, so a client outside it gets another attempt, after others.
-            is_former_member = client.was_assigned and client.client_id not in self._oldest_member_ids
-            is_short = len(readiness.ready) < self._job.min_updates
-            if is_short and is_former_member and client.is_ready(self.latest_version, patch_size_bytes, now):
-                client.progress_at, client.failure_count = now, client.failure_count + 1
+        clients, self.refresh_count = self.clients, self.refresh_count + 1
+        if clients.row_count > _MAX_ROW_FACTOR * max(len(clients), self.cohort_size):
+            clients.discard_former_rows()
+        clients.progress_at[clients.find_rows(stalled_ids)] = -math.inf
+        rows = clients.list_rows()
+        absence_ends = clients.get_expected_times(rows) + _ABSENCE_ROUNDS * self.round_seconds
+        for client_id in clients.list_ids(rows[now > np.minimum(clients.task_end[rows], absence_ends)]):
+            self.withdraw_client(client_id)
+        if self.min_task_end is None:
+            # Round 1 takes the longest of several tasks, because nobody knows how long it will be.
+            clients.capacity[clients.task_end < math.inf] = 1 / _MAX_INVITATION_FACTOR
+        clients.set_states(self.classify_clients(patch_size_bytes, now))
+        ready_rows = clients.list_rows(ClientState.READY)
+        rows = ready_rows[clients.member_bits[ready_rows] == 0]
+        clients.progress_at[rows] = clients.idle_at[rows] = now
+        if self.stalled_count:
+            self._record_stalls(patch_size_bytes, now)
         self.supply.read_sample()
         is_blocked = self.describe_budget_shortage() is not None
-        self._sample_count = self.cohort_size - len(readiness.catching_up) if is_blocked else 0
+        self._sample_count = self.cohort_size - self.catching_up_count if is_blocked else 0
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
-        unreplaced_count = max(len(readiness.absent) - count_required_clients(self.cohort_size), 0)
-        loading = readiness.catching_up
-        if stalled_ids or len(readiness.ready) < self._job.min_updates:
-            loading = self._exclude_overdue_clients(loading, now)
+        unreplaced_count = max(self.absent_count - count_required_clients(self.cohort_size), 0)
+        loading_rows = clients.list_rows(ClientState.CATCHING_UP)
+        if stalled_ids or self.ready_count < self._job.min_updates:
+            loading_rows = self._exclude_overdue_clients(loading_rows, now)
         # A client that has paid only for a later round stays invited, and must keep no other out.
-        paying = [client for client in readiness.ready if self._can_pay(client.report)]
-        self._paying_count = len(paying)
-        self._supply_counts = Counter(client.failure_count for client in (*paying, *loading))
+        paying_rows = ready_rows[self._can_pay_rows(ready_rows)]
+        self._paying_count, rows = len(paying_rows), np.append(paying_rows, loading_rows)
+        self._supply_counts = Counter(dict(enumerate(np.bincount(clients.failure_count[rows]).tolist())))
+        capacities = np.bincount(clients.failure_count[rows], clients.capacity[rows])
+        self._capacities = defaultdict(float, enumerate(capacities.tolist()))
         self._supply_counts[0] += unreplaced_count
-        self._capacities = defaultdict(float, {0: unreplaced_count})
-        for client in (*paying, *loading):
-            self._capacities[client.failure_count] += client.capacity
+        self._capacities[0] += unreplaced_count
         missing_count = count_required_clients(self.cohort_size) - sum(self._capacities.values())
         self._missing_count = max(self._missing_count, missing_count if self._member_ids else 0.0)
-        if len(readiness.ready) > self._peak_ready_count:
-            self._peak_ready_count, self._grown_at = len(readiness.ready), now
-        if len(readiness.ready) < self._job.min_updates:
+        if self.ready_count > self._peak_ready_count:
+            self._peak_ready_count, self._grown_at = self.ready_count, now
+        if self.ready_count < self._job.min_updates:
             self._short_at = now
 
     def choose_first_cohort(self, now: float) -> tuple[str, ...]:
         """Return no client while more are likely to become ready, or the budgets cannot finish the job."""
         if self.describe_budget_shortage():
             return ()
-        ready = self.readiness.ready
-        is_short = len(ready) < self._job.spec.clients_per_round
+        clients, is_short = self.clients, self.ready_count < self._job.spec.clients_per_round
+        if self.ready_count < self._job.min_updates:
+            return ()
         # Every ready client reports within one interval. Spare clients are worth only a short wait.
         settled_at = self._grown_at + self.report_interval_seconds * (1.0 if is_short else 0.3)
-        if is_short and self.readiness.catching_up:
+        if is_short and self.catching_up_count:
             # Those that still load get as long again as the ready ones took, whatever they report.
-            load_seconds = median([client.load_seconds or 0.0 for client in ready] or [0.0])
-            settled_at = max(settled_at, self._short_at + max(load_seconds, self._load_seconds))
-        is_complete = sum(client.capacity for client in ready) >= self.cohort_size
-        if len(ready) < self._job.min_updates or not (is_complete or now >= settled_at):
+            load_seconds = max(clients.compute_median_load_seconds(), self._load_seconds)
+            settled_at = max(settled_at, self._short_at + load_seconds)
+        rows = clients.list_rows(ClientState.READY)
+        if clients.capacity[rows].sum() < self.cohort_size and now < settled_at:
             return ()
-        ready = sorted(ready, key=lambda client: -client.task_end)
-        return tuple(client.client_id for client in ready[: self.cohort_size])
+        rows = rows[np.argsort(-clients.task_end[rows], kind="stable")]
+        return tuple(clients.list_ids(rows[: self.cohort_size]))
 
-    def apply_record(
-        self, job: JobRecord, released_ids: Sequence[str], has_new_round: bool, delivered_ids: Set[str]
-    ) -> None:
-        """Release `released_ids`, and if others suffice the stalled clients outside `delivered_ids`."""
-        self.latest_version = version = job.latest_version
-        self._member_ids = {client_id for cohort in job.cohorts for client_id in cohort.client_ids}
-        self._oldest_member_ids = {client_id for cohort in job.cohorts[:1] for client_id in cohort.client_ids}
+    def apply_record(self, job: JobRecord, released_ids: Sequence[str], has_new_round: bool) -> None:
+        """Release `released_ids`, and if others suffice the stalled clients that have delivered no round."""
+        clients, version = self.clients, job.latest_version
+        self.latest_version = version
+        clients.record_cohorts({cohort.round: cohort.client_ids for cohort in job.cohorts})
+        self._member_ids = set[str]().union(*clients.member_ids.values())
         self.withdrawn_ids &= self._member_ids
         self.surplus_ids &= self._member_ids
-        self.supply.record_cohorts(job.cohorts)
-        for client_id in self._member_ids & self.clients.keys():
-            self.clients[client_id].was_assigned = True
+        self.supply.record_cohorts(clients.member_ids)
         if has_new_round:
             self._exhausted = ClientCounter()
             self._invitation_counts.clear()
             self._missing_count /= 2
             self._deferred_count, self._spare_count = min(self._spare_count, self.cohort_size // 5), 0
-            members = [self.clients[key] for key in job.cohorts[-1].client_ids if key in self.clients]
             # A client that is invited now would be ready too late for the last cohort.
-            self.budget.add_round(members if job.cohorts[-1].round < job.spec.rounds else (), version)
+            rows, number = clients.list_rows(), job.cohorts[-1].round
+            rows = rows[clients.is_member(rows, number) & (number < job.spec.rounds)]
+            self.budget.add_round(clients.contributed_rounds[rows], version)
         self._excluded_until = {key: end for key, end in self._excluded_until.items() if end > version}
         self._reinstated_until = {key: end for key, end in self._reinstated_until.items() if end > version}
-        self._interrupted_ids &= self._excluded_until.keys() | self.clients.keys()
-        stalled_ids = {client.client_id for client in self.readiness.stalled} - delivered_ids
-        if len(self.readiness.ready) >= self.cohort_size:
+        self._interrupted_ids = {
+            key for key in self._interrupted_ids if key in self._excluded_until or key in clients
+        }
+        rows = clients.list_rows(ClientState.STALLED)
+        stalled_ids = clients.list_ids(rows[clients.delivered_bits[rows] == 0])
+        if self.ready_count >= self.cohort_size:
             released_ids = (*released_ids, *stalled_ids)
         self._excluded_until |= dict.fromkeys(
-            stalled_ids.intersection(released_ids), version + _EXCLUSION_ROUNDS
+            set(stalled_ids).intersection(released_ids), version + _EXCLUSION_ROUNDS
         )
-        ready = {client.client_id: client for client in self.readiness.ready}
-        self.leaving |= {key: ready[key] for key in ready.keys() & released_ids}
-        self.leaving = {key: client for key, client in self.leaving.items() if key in self._member_ids}
+        rows = clients.find_rows(released_ids)
+        clients.is_leaving[rows[clients.state[rows] == ClientState.READY]] = True
+        clients.is_leaving &= clients.member_bits != 0
         for client_id in released_ids:
-            self._remove_client(client_id)
+            clients.remove_client(client_id)
 
     def limit_cohort_size(self, cohort_size: int, is_budget_limited: bool) -> None:
-        self.cohort_size, self.is_budget_limited = cohort_size, is_budget_limited
-        member_ids = self._member_ids & self.clients.keys() if is_budget_limited else ()
-        counts = (self.supply.get_affordable_count(key, self.clients[key].report) for key in member_ids)
-        self._replaceable_counts = sorted(counts, reverse=True)
+        self.cohort_size, self.is_budget_limited, self._replaceable_counts = (
+            cohort_size,
+            is_budget_limited,
+            [],
+        )
         if is_budget_limited:
+            clients, rows = self.clients, self.clients.list_rows()
+            counts = self.supply.list_affordable_counts(clients, rows[clients.member_bits[rows] != 0])
+            self._replaceable_counts = np.sort(counts)[::-1].tolist()
             self._reinstate_interrupted_clients()
 
-    def _remove_client(self, client_id: str) -> None:
-        self._has_removed_clients |= self.clients.pop(client_id, None) is not None
+    def _record_stalls(self, patch_size_bytes: float, now: float) -> None:
+        clients, rows = self.clients, self.clients.list_rows(ClientState.STALLED)
+        for row in rows[np.isnan(clients.load_seconds[rows]) & ~clients.was_assigned[rows]]:
+            self._fleet.record_load_failure(
+                clients.client_id[row], clients.token_id[row], self._job.job_id, now
+            )
+        if self.ready_count < self._job.min_updates:
+            # Only the oldest round is extended, so a client outside it gets another attempt, after others.
+            rows = rows[clients.was_assigned[rows] & ~clients.is_member(rows, self.latest_version + 1)]
+            rows = rows[clients.is_ready(rows, self.latest_version, patch_size_bytes, now)]
+            clients.progress_at[rows] = now
+            clients.failure_count[rows] += 1
 
     def _reinstate_interrupted_clients(self) -> None:
         """Reset their failures, once per _EXCLUSION_ROUNDS: the last rounds need their budgets."""
         for client_id in self._interrupted_ids:
             self._excluded_until.pop(client_id, None)
-            if client := self.clients.get(client_id):
-                client.failure_count = 0
+            if client_id in self.clients:
+                self.clients.failure_count[self.clients[client_id]] = 0
         self._reinstated_until |= dict.fromkeys(
             self._interrupted_ids, self.latest_version + _EXCLUSION_ROUNDS
         )
         self._interrupted_ids.clear()
 
-    def _exclude_overdue_clients(self, loading: list[InvitedClient], now: float) -> list[InvitedClient]:
+    def _exclude_overdue_clients(self, rows: Rows, now: float) -> Rows:
         """Clients that load for ever must not keep out others, whatever they report.
 
         Only a few are excluded per load time, because all may be slow, and more would share their bandwidth.
         """
-        load_seconds = self._load_seconds * (1 if self.readiness.ready else _UNPROVEN_LOAD_FACTOR)
-        ages = [age for client in loading if (age := now - client.invited_at) > load_seconds]
-        excluded_count = math.ceil(math.sqrt(self.cohort_size) / 2 * median(ages or [0.0]) / load_seconds)
-        return sorted(loading, key=lambda client: client.invited_at)[min(excluded_count, len(ages)) :]
+        load_seconds = self._load_seconds * (1 if self.ready_count else _UNPROVEN_LOAD_FACTOR)
+        # Rows are in the order of the invitations.
+        ages = now - self.clients.invited_at[rows]
+        if not (ages := ages[ages > load_seconds]).size:
+            return rows
+        excluded_count = math.ceil(math.sqrt(self.cohort_size) / 2 * np.median(ages) / load_seconds)
+        return rows[min(excluded_count, len(ages)) :]
+
+    def _can_pay_rows(self, rows: Rows) -> Flags:
+        return self.clients.can_afford(rows, [min(self.latest_version + 1, self._job.spec.rounds)])
 
     def _can_pay(self, check_in: CheckIn) -> bool:
         """Return whether the client can afford the oldest open round."""

@@ -24,6 +24,11 @@ class MemberTimeouts:
         )
         return self.get_join_time(client_id, start_time) + timeout_seconds
 
+    @staticmethod
+    def get_first_expiry_time(start_time: float, period_seconds: float) -> float:
+        """Return the expiry time of the members that the round had at `start_time`."""
+        return start_time + _REPLACEMENT_PERIODS * period_seconds
+
     def record_change(
         self,
         old_ids: Sequence[str],

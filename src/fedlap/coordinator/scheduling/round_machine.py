@@ -13,9 +13,10 @@
 journal/round-machine.md has the alternatives and the measurements.
 """
 
+import itertools
 import math
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, NamedTuple
 
 from fedlap.aggregation.sizing.upload_margin import LARGER_WIDTH_FACTOR
@@ -82,6 +83,8 @@ class ProgressReported:
     """How often this leader has lost an aggregator that held uploads, complete or not."""
     has_unknown_losses: bool = False
     """An aggregator that may have held its updates under a former leader has never answered this one."""
+    is_incremental: bool = False
+    """`delivered_ids` has only the deliveries since the previous event."""
 
 
 @dataclass(frozen=True)
@@ -122,7 +125,7 @@ Event = (
 
 
 class RoundMachine:
-    """Only `handle_event` and `decide_action` change it."""
+    """Only `handle_event`, `record_progress` and `decide_action` change it."""
 
     def __init__(
         self, job: JobDescriptor, number: int, opened_at: float, period_seconds: float, *, is_sealed: bool
@@ -133,9 +136,14 @@ class RoundMachine:
             "sealed" if is_sealed else "collecting"
         )
         self.client_ids: tuple[str, ...] = ()
+        self._member_indexes: dict[str, int] = {}
+        self._delivered_ids: set[str] = set()
+        self._missing_ids: set[str] = set()
+        """The members that have not delivered."""
         self.plan: PeriodPlan | None = None
         self.deadline: float | None = None
-        self.progress = ProgressReported(frozenset())
+        self.progress = ProgressReported(self._delivered_ids)
+        """Its `delivered_ids` are all of the round's, and change with it."""
         self.attempt_times = (math.inf, math.inf)
         """When the uploads ended, and when the first seal attempt after that started."""
         self._job, self._period_seconds = job, period_seconds
@@ -160,6 +168,10 @@ class RoundMachine:
     @property
     def reason(self) -> Reason:
         return self._outage or self._reason
+
+    @property
+    def member_ids(self) -> Set[str]:
+        return self._member_indexes.keys()
 
     @property
     def transfer_seconds(self) -> float | None:
@@ -209,7 +221,15 @@ class RoundMachine:
             seconds = absence_period_seconds if is_absent else self._period_seconds
             return now > self._timeouts.get_expiry_time(client_id, self._oldest_since, seconds)
 
-        return sorted(filter(is_replaceable, self.client_ids), key=lambda key: key in clients.active_ids)
+        # No member's timeout ends before this time, so a healthy round needs no look at each.
+        first_expiry_time = self._timeouts.get_first_expiry_time(self._oldest_since, absence_period_seconds)
+        missing_ids = (
+            self._missing_ids if now > first_expiry_time else self._missing_ids & clients.withdrawn_ids
+        )
+        return sorted(
+            filter(is_replaceable, missing_ids | (self._uncounted_ids & self.member_ids)),
+            key=lambda key: (key in clients.active_ids, self._member_indexes[key]),
+        )
 
     def count_missing_members(self, now: float) -> int:
         """Return how many further members it needs for min_updates, with a margin for their dropouts."""
@@ -226,7 +246,8 @@ class RoundMachine:
                 if self.client_ids and (self.phase == "extended" or self.plan is None):
                     self._next_refill_at = now + self._period_seconds
                     self._extend_deadline(now, needs_training=True)
-                self.client_ids = client_ids
+                self.client_ids, self._member_indexes = client_ids, dict(zip(client_ids, itertools.count()))
+                self._missing_ids = set(client_ids) - self._delivered_ids
             case PlanChanged(plan, previous_end):
                 deadline = plan.predict_end(previous_end, self.opened_at)
                 if self.deadline is not None:
@@ -240,20 +261,8 @@ class RoundMachine:
             case PreviousRoundClosed():
                 self._oldest_since = self._viable_at = now
                 self._resends.record_previous_end(now)
-            case ProgressReported(delivered_ids):
-                self._resends.record_losses(
-                    self.progress.delivered_ids - delivered_ids, event.loss_count, now
-                )
-                if event.has_unknown_losses and not self.progress.has_unknown_losses:
-                    self._resends.start_time = now
-                if not delivered_ids <= self.progress.delivered_ids:
-                    self._last_delivery_at = now
-                if not self.progress.delivered_ids <= delivered_ids:
-                    # An update that shared its credential with a lost one can now be counted.
-                    self._last_loss_at, self._uncounted_ids = now, frozenset()
-                if self._count_updates() < self._job.min_updates:
-                    self._min_reached_at = now
-                self.progress = event
+            case ProgressReported():
+                self.record_progress(event, now)
             case ClientsClassified():
                 self._clients = event
                 if self._has_min_present(self.client_ids):
@@ -274,6 +283,27 @@ class RoundMachine:
                     "collecting" if self._extended_at is None else "extended"
                 )
                 self.phase = "sealed" if event.has_durable_sums else open_phase
+
+    def record_progress(self, event: ProgressReported, now: float) -> tuple[Set[str], Set[str]]:
+        """Handle `event`, and return the deliveries that are new, and those that are lost."""
+        new_ids = event.delivered_ids - self._delivered_ids
+        lost_ids = set() if event.is_incremental else self._delivered_ids - event.delivered_ids
+        self._resends.record_losses(lost_ids, event.loss_count, now)
+        if event.has_unknown_losses and not self.progress.has_unknown_losses:
+            self._resends.start_time = now
+        if new_ids:
+            self._last_delivery_at = now
+        if lost_ids:
+            # An update that shared its credential with a lost one can now be counted.
+            self._last_loss_at, self._uncounted_ids = now, frozenset()
+        if self._count_updates() < self._job.min_updates:
+            self._min_reached_at = now
+        self._delivered_ids |= new_ids
+        self._delivered_ids -= lost_ids
+        self._missing_ids.difference_update(new_ids)
+        self._missing_ids |= lost_ids & self.member_ids
+        self.progress = replace(event, delivered_ids=self._delivered_ids, is_incremental=False)
+        return new_ids, lost_ids
 
     def decide_action(self, now: float) -> Action:
         """Make the transition that is due. Only the oldest open round is decided."""
@@ -388,7 +418,9 @@ class RoundMachine:
     def _awaits_resends(self, plan: PeriodPlan, due_at: float, now: float) -> bool:
         """Return whether present members are sending lost uploads again, and most can finish in time."""
         progress, start_time = self.progress, self._resends.start_time
-        missing_ids = set(self.client_ids) - progress.delivered_ids
+        if start_time == -math.inf:
+            return False
+        missing_ids = self._missing_ids.copy()
         if not progress.has_unknown_losses:  # The check-ins of those clients are lost too.
             missing_ids &= self._clients.active_ids
         # Nobody knows whose uploads were incomplete, and some members are missing in every round.
@@ -413,8 +445,11 @@ class RoundMachine:
         return self._period_seconds > _MAX_PERIOD_RATIO * self._clients.newest_period_seconds
 
     def _has_min_present(self, member_ids: tuple[str, ...]) -> bool:
-        present_ids = {*self._clients.active_ids, *self._clients.stalled_ids, *self.progress.delivered_ids}
-        return len(present_ids.intersection(member_ids)) >= self._job.min_updates
+        absent_ids = (
+            self._missing_ids if member_ids is self.client_ids else set(member_ids) - self._delivered_ids
+        )
+        absent_count = len(absent_ids - self._clients.active_ids - self._clients.stalled_ids)
+        return len(member_ids) - absent_count >= self._job.min_updates
 
     def _is_abandoned(self, now: float) -> bool:
         """Return whether too few members have long been present, before a deadline that may be inflated."""
@@ -426,8 +461,7 @@ class RoundMachine:
         """Return whether a round with min_updates has long waited for a deadline that may be inflated."""
         if not self._is_period_inflated or now <= self._last_delivery_at + self._abandonment_seconds:
             return False
-        present_ids = {*self._clients.active_ids, *self._clients.stalled_ids}
-        return present_ids.intersection(self.client_ids) <= self.progress.delivered_ids
+        return all(map(self._missing_ids.isdisjoint, (self._clients.active_ids, self._clients.stalled_ids)))
 
     @property
     def _abandonment_seconds(self) -> float:
@@ -435,7 +469,7 @@ class RoundMachine:
 
     def _count_viable_members(self, now: float) -> int:
         """Uploads in progress do not count, because that of a client which lost its network stays open."""
-        viable_ids = self.progress.delivered_ids | (self._clients.active_ids & set(self.client_ids))
+        viable_ids = self._delivered_ids | (self._missing_ids & self._clients.active_ids)
         return len(viable_ids - self._uncounted_ids - set(self.list_replaceable_ids(now)))
 
     def _count_updates(self) -> int:

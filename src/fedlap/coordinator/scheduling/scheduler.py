@@ -4,22 +4,25 @@ A CohortChange takes effect in `apply_record`, after its commit. Losing this sta
 never an update.
 """
 
+import itertools
 import math
 from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
-from statistics import median
 from typing import Literal, NamedTuple
+
+import numpy as np
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.allocation.job_share import JobDemand
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.budget_reserve import BudgetReserve
+from fedlap.coordinator.scheduling.client_table import ClientState, Floats, Rows
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.forecast import MIN_FIT, USEFUL_FIT, Forecast, RoundSpan
 from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.coordinator.scheduling.planner import PeriodPlan, compute_min_cohort_size, plan_round
 from fedlap.coordinator.scheduling.round_machine import Reason, RoundMachine
-from fedlap.coordinator.scheduling.selection import can_afford, replace_members, select_cohort
+from fedlap.coordinator.scheduling.selection import replace_members, select_cohort
 from fedlap.coordinator.scheduling.step_budget import choose_step_budget
 from fedlap.coordinator.state.service_state import Cohort, JobRecord
 from fedlap.protocol.job import JobDescriptor
@@ -36,7 +39,7 @@ _MAX_REFRESH_SECONDS = 5.0
 # The margin of a closed round delays the next deadline by at most this many of the next round's periods.
 _MAX_MARGIN_PERIODS = 2
 # Bounds the leader's time in refreshes to about a tenth.
-_REFRESH_SECONDS_PER_CLIENT = 5e-5
+_REFRESH_SECONDS_PER_CLIENT = 1e-5
 # A replacement is invited this multiple of the median catch-up before its round opens.
 _CATCH_UP_FACTOR = 1.5
 # An open round admits at least this share of a cohort at once, because each change wakes every client.
@@ -55,8 +58,9 @@ class Scheduler:
         self, descriptor: JobDescriptor, job: JobRecord, now: float, fleet: FleetSample | None = None
     ) -> None:
         self.descriptor = descriptor
-        self.estimator = FleetEstimator(descriptor, job.timing.block_seconds)
         self.invitations = Invitations(descriptor, job, now, fleet or FleetSample())
+        self._clients = self.invitations.clients
+        self.estimator = FleetEstimator(descriptor, job.timing.block_seconds, self._clients)
         self.open_rounds: list[RoundMachine] = []
         self.plan: PeriodPlan | None = None
         """The plan of the newest open round that has one."""
@@ -137,17 +141,22 @@ class Scheduler:
     def record_progress(
         self, open_round: RoundMachine, progress: events.ProgressReported, now: float
     ) -> None:
-        for client_id in progress.delivered_ids - open_round.progress.delivered_ids:
-            if client := self.invitations.clients.get(client_id):
-                assigned_at = open_round.get_assignment_time(client_id)
-                # Otherwise the elapsed time spans an interruption of the job, or the client's absence.
-                absent_until = client.invited_at - self.invitations.stall_timeout_seconds
-                is_measured = assigned_at > max(self._interrupted_at, absent_until)
-                client.record_delivery(open_round.number, now - assigned_at if is_measured else None)
-                # The last deliveries close the round before refresh_plans can see them.
-                if open_round is self.open_rounds[0]:
-                    client.progress_at, client.failure_count = now, 0
-        open_round.handle_event(progress, now)
+        clients, (new_ids, lost_ids) = self._clients, open_round.record_progress(progress, now)
+        if not (new_ids or lost_ids):
+            return
+        delivered_ids = open_round.progress.delivered_ids
+        rows = clients.record_deliveries(open_round.number, delivered_ids, new_ids, lost_ids)
+        # The last deliveries close the round before refresh_plans can see them.
+        if open_round is self.open_rounds[0]:
+            clients.progress_at[rows], clients.failure_count[rows] = now, 0
+        # The fastest delivery is the pace of a client that reports none.
+        for row in (row for row in rows.tolist() if clients.report[row].pace is None):
+            assigned_at = open_round.get_assignment_time(clients.client_id[row])
+            # Otherwise the elapsed time spans an interruption of the job, or the client's absence.
+            absent_until = clients.invited_at[row] - self.invitations.stall_timeout_seconds
+            if assigned_at > max(self._interrupted_at, absent_until):
+                clients.pace_round[row], clients.delay_seconds[row] = open_round.number, 0.0
+                clients.pace_seconds[row] = max(min(now - assigned_at, clients.pace_seconds[row]), 1e-3)
 
     def record_outage(self, outage: Reason | None, now: float) -> None:
         self.outage = outage
@@ -168,28 +177,37 @@ class Scheduler:
         )
         has_changed = self._update_deadlines(now)
         self._update_capacities(now)
+        clients, rows = self._clients, self._clients.list_rows()
         # A client that holds up one round makes no progress by delivering the next.
-        delivered_ids: set[str] = set()
-        for open_round in reversed(self.open_rounds):
-            delivered_ids.difference_update(open_round.client_ids)
-            delivered_ids.update(open_round.progress.delivered_ids)
+        has_delivered = np.zeros(len(rows), bool)
+        for item in reversed(self.open_rounds):
+            has_delivered &= ~clients.is_member(rows, item.number)
+            has_delivered |= clients.is_delivered(rows, item.number)
+        clients.progress_at[rows[has_delivered]] = now
         stalled_ids = self.open_rounds[0].list_replaceable_ids(now) if self.open_rounds else []
-        invitations.refresh_readiness(self.estimator.patch_size_bytes, delivered_ids, stalled_ids, now)
-        readiness = invitations.readiness
-        active_ids = {client.client_id for client in (*readiness.ready, *readiness.catching_up)}
-        active_ids.update(key for key, client in invitations.leaving.items() if now <= client.present_until)
-        idle_ids = {client.client_id for client in readiness.stalled}
+        invitations.refresh_readiness(self.estimator.patch_size_bytes, stalled_ids, now)
+        active_rows = np.append(
+            clients.list_rows(ClientState.READY, ClientState.CATCHING_UP),
+            np.flatnonzero(
+                clients.is_leaving & (clients.state == ClientState.FORMER) & (now <= clients.present_until)
+            ),
+        )
+        stalled_rows = clients.list_rows(ClientState.STALLED)
         classified = events.ClientsClassified(
-            active_ids, set(invitations.withdrawn_ids), idle_ids, invitations.round_seconds
+            set(clients.list_ids(active_rows)),
+            set(invitations.withdrawn_ids),
+            set(clients.list_ids(stalled_rows)),
+            invitations.round_seconds,
         )
         for open_round in self.open_rounds:
             open_round.handle_event(classified, now)
         # A new scheduler has no reports at first.
         if self.open_rounds and now > self._started_at + invitations.stall_timeout_seconds:
-            oldest = self.open_rounds[0]
-            present_ids = (active_ids | idle_ids) - invitations.list_refused_ids()
-            member_ids = present_ids.intersection(oldest.client_ids).union(oldest.progress.delivered_ids)
-            self._lacks_members = len(member_ids) < self.descriptor.min_updates
+            oldest, rows = self.open_rounds[0], np.append(active_rows, stalled_rows)
+            can_deliver = clients.is_member(rows, oldest.number) & ~clients.is_credential_refused[rows]
+            pending_count = np.count_nonzero(can_deliver & ~clients.is_delivered(rows, oldest.number))
+            member_count = len(oldest.progress.delivered_ids) + int(pending_count)
+            self._lacks_members = member_count < self.descriptor.min_updates
         return has_changed
 
     def plan_next_cohort(self, now: float, choose_surplus: Callable[[], Set[str]] = set) -> CohortChange:
@@ -202,38 +220,41 @@ class Scheduler:
             return CohortChange()
         # A new scheduler had no budget reports when it last computed the limit.
         self._update_cohort_limit()
-        readiness = self.invitations.classify_clients(self.estimator.patch_size_bytes, now)
-        invitations = self.invitations
-        supply = invitations.supply if invitations.is_budget_limited else None
-        previous_ids = [key for key in newest.client_ids if key not in invitations.withdrawn_ids]
-        fits = self._compute_fits(self._predict_next_span(now), self.open_rounds)
-        ready = {client.client_id: client for client in readiness.ready}
-        allowed_ids = set(
-            self._create_reserve(newest.number + 1).filter_ids(ready | dict.fromkeys(previous_ids))
+        invitations, clients, rows = self.invitations, self._clients, self._clients.list_rows()
+        states = invitations.classify_clients(self.estimator.patch_size_bytes, now)
+        ready_rows = rows[states == ClientState.READY]
+        ready_ids = clients.list_ids(ready_rows)
+        fits = self._compute_fits(ready_rows, self._predict_next_span(now), self.open_rounds)
+        previous_ids = _exclude_ids(newest.client_ids, invitations.withdrawn_ids)
+        candidate_ids = [*ready_ids, *_exclude_ids(previous_ids, set(ready_ids))]
+        allowed_ids = self._create_reserve(newest.number + 1).filter_ids(candidate_ids)
+        barred_ids = (
+            set(candidate_ids).difference(allowed_ids) if len(allowed_ids) < len(candidate_ids) else set()
         )
-        # The allocator knows neither the budget reserve nor the clients' fit for this round.
-        surplus_ids, rounds = set(choose_surplus()), (newest.number, newest.number + 1)
-        useful_ids = {
-            key
-            for key in (allowed_ids & ready.keys() if surplus_ids else ())
-            if fits.get(key, 1.0) >= MIN_FIT and can_afford(job, ready[key].report, rounds)
-        }
-        surplus_ids -= set(sorted(surplus_ids & useful_ids)[max(len(useful_ids) - job.min_updates, 0) :])
-        allowed_ids -= surplus_ids
-        invitations.surplus_ids |= surplus_ids
+        is_allowed = ~np.isin(ready_rows, clients.find_rows(barred_ids))
+        if surplus_ids := set(choose_surplus()):
+            # The allocator knows neither the budget reserve nor the clients' fit for this round.
+            is_useful = (fits >= MIN_FIT) & clients.can_afford(ready_rows, (newest.number, newest.number + 1))
+            useful_ids = clients.list_ids(ready_rows[is_allowed & is_useful])
+            spare_count = max(len(useful_ids) - job.min_updates, 0)
+            surplus_ids -= set(sorted(surplus_ids.intersection(useful_ids))[spare_count:])
+            invitations.surplus_ids |= surplus_ids
+            is_allowed &= ~np.isin(ready_rows, clients.find_rows(surplus_ids))
         client_ids, released_ids = select_cohort(
             job,
-            [client for key, client in ready.items() if key in allowed_ids],
-            fits,
+            clients,
+            ready_rows[is_allowed],
+            fits[is_allowed],
             newest.number + 1,
-            [key for key in previous_ids if key in allowed_ids],
+            _exclude_ids(previous_ids, barred_ids | surplus_ids),
             invitations.cohort_size,
-            supply,
+            invitations.supply if invitations.is_budget_limited else None,
         )
-        released_ids |= (ready.keys() - allowed_ids) | surplus_ids
+        released_ids.update(clients.list_ids(ready_rows[~is_allowed]), surplus_ids)
         client_ids = client_ids or newest.client_ids
         if newest.number + 1 == job.spec.rounds:
-            released_ids |= {client.client_id for client in readiness.catching_up}.difference(client_ids)
+            loading_ids = clients.list_ids(rows[states == ClientState.CATCHING_UP])
+            released_ids |= set(loading_ids).difference(client_ids)
         return CohortChange((Cohort(newest.number + 1, client_ids),), tuple(released_ids))
 
     def apply_record(
@@ -242,16 +263,15 @@ class Scheduler:
         """Follow the committed record. `step_counts` are those of the round that it closes, if any."""
         self.estimator.record_history(job.history[-_HISTORY_ROUNDS:])
         if self.open_rounds and self.open_rounds[0].number <= job.latest_version:
-            forecast = self._create_forecast(self.open_rounds[:1])
-            for client, idle_at in zip(forecast.clients, forecast.idle_times.tolist(), strict=True):
-                client.idle_at = min(idle_at, now)
+            forecast = self._create_forecast(self._clients.list_rows(), self.open_rounds[:1])
+            self._clients.idle_at[forecast.rows] = np.minimum(forecast.idle_times, now)
+            self._clients.discard_former_rows()
             self._close_round(self.open_rounds.pop(0), step_counts, now)
         new_cohorts = job.cohorts[len(self.open_rounds) :]
         self.open_rounds += [self._create_round(job, cohort.round, now) for cohort in new_cohorts]
         for open_round, cohort in zip(self.open_rounds, job.cohorts, strict=False):
             open_round.handle_event(events.CohortRecorded(cohort.client_ids), now)
-        delivered_ids = {key for item in self.open_rounds for key in item.progress.delivered_ids}
-        self.invitations.apply_record(job, released_ids, bool(new_cohorts), delivered_ids)
+        self.invitations.apply_record(job, released_ids, bool(new_cohorts))
         if new_cohorts and job.latest_version:
             self._update_cohort_limit()
         self.refresh_plans(now, is_forced=True)
@@ -266,7 +286,7 @@ class Scheduler:
         return reasons
 
     def _is_fleet_scarce(self) -> bool:
-        client_count = max(len(self.open_rounds[0].client_ids), len(self.invitations.readiness.ready))
+        client_count = max(len(self.open_rounds[0].client_ids), self.invitations.ready_count)
         return client_count < min(self.descriptor.spec.clients_per_round, self._cohort_limit)
 
     def _update_cohort_limit(self) -> None:
@@ -291,11 +311,11 @@ class Scheduler:
     def _create_reserve(self, last_round: int) -> BudgetReserve:
         """Return what the rounds after `last_round` need."""
         round_count, invitations = self.descriptor.spec.rounds - last_round, self.invitations
-        supply = invitations.supply
+        supply, clients = invitations.supply, self._clients
 
         def get_affordable_count(client_id: str) -> int:
-            if client := invitations.clients.get(client_id):
-                return supply.get_affordable_count(client_id, client.report)
+            if client_id in clients:
+                return supply.get_affordable_count(client_id, clients.report[clients[client_id]])
             return supply.get_sampled_count(client_id)
 
         return BudgetReserve(supply.count_surplus_updates(round_count), round_count, get_affordable_count)
@@ -306,8 +326,9 @@ class Scheduler:
             self._update_cohort_limit()
             client_ids = client_ids[: self._cohort_limit]
         # Clients with a task end are admitted to round 2 once the period is known.
-        clients = self.invitations.clients
-        second_ids = tuple(key for key in client_ids if clients[key].task_end == math.inf) or client_ids[:1]
+        rows = self._clients.find_rows(client_ids)
+        second_ids = tuple(self._clients.list_ids(rows[self._clients.task_end[rows] == math.inf]))
+        second_ids = second_ids or client_ids[:1]
         cohorts = (Cohort(1, client_ids), Cohort(2, second_ids)) if client_ids else ()
         return CohortChange(cohorts[: min(job.open_round_count, job.spec.rounds)])
 
@@ -322,29 +343,24 @@ class Scheduler:
             return CohortChange()
         self._next_admission_at = now + newest.plan.period_seconds / _REFRESHES_PER_ROUND
         ready_ids = self._list_candidate_ids(newest, _get_span(newest), self.open_rounds[:-1], USEFUL_FIT)
-        ready_ids = self._create_reserve(newest.number).filter_ids(_exclude_members(ready_ids, newest))
+        ready_ids = self._create_reserve(newest.number).filter_ids(_exclude_ids(ready_ids, newest.member_ids))
         client_ids = replace_members(newest.client_ids, (), ready_ids, cohort_size)
         is_useful = len(client_ids) - len(newest.client_ids) >= _MIN_ADMISSION_SHARE * cohort_size
         return CohortChange((Cohort(newest.number, client_ids),) * is_useful)
 
-    def _create_forecast(self, rounds: Sequence[RoundMachine]) -> Forecast:
-        """Return the forecast of the invited clients after `rounds`."""
-        clients = list(self.invitations.clients.values())
-        forecast = Forecast(clients, self.estimator.estimate_clients(clients, self.open_rounds[-1].block))
+    def _create_forecast(self, rows: Rows, rounds: Sequence[RoundMachine]) -> Forecast:
+        """Return the forecast of the clients in `rows` after `rounds`."""
+        times = self.estimator.estimate_clients(rows, self.open_rounds[-1].block)
+        forecast = Forecast(self._clients, rows, times)
         for item in rounds:
             if span := _get_span(item):
-                forecast.add_round(span, item.client_ids)
+                forecast.add_round(span, self._clients.is_member(rows, item.number))
         return forecast
 
     def _compute_fits(
-        self, span: RoundSpan | None, earlier_rounds: Sequence[RoundMachine]
-    ) -> dict[str, float]:
-        clients = self.invitations.clients
-        if span is None:
-            return dict.fromkeys(clients, 1.0)
-        return dict(
-            zip(clients, self._create_forecast(earlier_rounds).compute_fits(span).tolist(), strict=True)
-        )
+        self, rows: Rows, span: RoundSpan | None, earlier_rounds: Sequence[RoundMachine]
+    ) -> Floats:
+        return self._create_forecast(rows, earlier_rounds).compute_fits(span) if span else np.ones(len(rows))
 
     def _predict_next_span(self, opened_at: float) -> RoundSpan | None:
         if (plan := self._next_plan) is None:
@@ -359,18 +375,14 @@ class Scheduler:
         period_seconds, delay_seconds, opened_at = self._next_plan.period_seconds, 0.0, now
         if oldest.phase != "extended":
             opened_at = max((oldest.deadline or now) + self.estimator.commit_seconds, now)
-            load_seconds = median(
-                [client.load_seconds or 0.0 for client in invitations.readiness.ready] or [0]
-            )
+            load_seconds = self._clients.compute_median_load_seconds()
             ready_at = now + _CATCH_UP_FACTOR * load_seconds + self._next_plan.margin_seconds
             delay_seconds = max(math.ceil((ready_at - opened_at) / period_seconds), 0) * period_seconds
             invitations.invite_before = now + opened_at + delay_seconds - ready_at
         if span := self._predict_next_span(opened_at):
-            forecast = self._create_forecast(self.open_rounds)
-            capacities = forecast.compute_capacities(span, delay_seconds).tolist()
-            step_shares = forecast.compute_step_shares(span).tolist()
-            for client, *values in zip(forecast.clients, capacities, step_shares, strict=True):
-                client.capacity, client.step_share = values
+            forecast = self._create_forecast(self._clients.list_rows(), self.open_rounds)
+            self._clients.capacity[forecast.rows] = forecast.compute_capacities(span, delay_seconds)
+            self._clients.step_share[forecast.rows] = forecast.compute_step_shares(span)
             invitations.min_task_end = span.min_task_end + delay_seconds
 
     def _plan_refill(self, now: float) -> CohortChange:
@@ -393,9 +405,9 @@ class Scheduler:
                 for client_id in replaceable_ids
                 if item is self.open_rounds[0] or client_id not in item.progress.delivered_ids
             ]
-            allowed_ids = reserve.filter_ids(_exclude_members(ready_ids, item))
+            allowed_ids = reserve.filter_ids(_exclude_ids(ready_ids, item.member_ids))
             client_ids = replace_members(item.client_ids, removable_ids, allowed_ids, max_size)
-            reserve.record_assignments(_exclude_members(client_ids, item))
+            reserve.record_assignments(_exclude_ids(client_ids, item.member_ids))
             if client_ids != item.client_ids:
                 cohorts.append(Cohort(item.number, client_ids))
                 replaced_ids.update(set(item.client_ids).difference(client_ids))
@@ -409,15 +421,11 @@ class Scheduler:
         min_fit: float,
     ) -> list[str]:
         """Return the ready clients that have the time and the budget for the round `item`, best first."""
-        fits = self._compute_fits(span, earlier_rounds)
-        candidates = [
-            client
-            for client in self.invitations.readiness.ready
-            if fits.get(client.client_id, -1.0) >= min_fit
-            and can_afford(self.descriptor, client.report, [item.number])
-        ]
-        candidates.sort(key=lambda client: (client.failure_count, -fits[client.client_id], -client.task_end))
-        return [client.client_id for client in candidates]
+        clients, rows = self._clients, self._clients.list_rows(ClientState.READY)
+        fits = self._compute_fits(rows, span, earlier_rounds)
+        order = np.lexsort((-clients.task_end[rows], -fits, clients.failure_count[rows]))
+        is_candidate = (fits >= min_fit) & clients.can_afford(rows, [item.number])
+        return clients.list_ids(rows[order[is_candidate[order]]])
 
     def _create_round(self, job: JobRecord, number: int, now: float) -> RoundMachine:
         opened_at = now
@@ -450,10 +458,9 @@ class Scheduler:
 
     def _update_deadlines(self, now: float) -> bool:
         has_changed, previous_end, invitations = False, self._previous_end, self.invitations
-        clients = invitations.clients.values()
         if self.open_rounds:
             round_numbers = range(max(invitations.latest_version, 1), self.open_rounds[-1].number + 1)
-            self.estimator.fit_reports(clients, round_numbers, now)
+            self.estimator.fit_reports(round_numbers, now)
         for open_round in self.open_rounds:
             share = self.step_budgets[open_round.number] / self.descriptor.spec.local_steps
             if plan := self._plan_round(open_round.number, share):
@@ -478,12 +485,12 @@ class Scheduler:
 
     def _plan_round(self, number: int, budget_share: float) -> PeriodPlan | None:
         job, invitations = self.descriptor, self.invitations
-        clients, block = invitations.clients, job.get_block(number)
+        rows, block = self._clients.list_rows(), job.get_block(number)
         # Slow clients skip rounds, so they are more common among the invited clients than in a cohort.
-        members = [clients[key] for key in self.open_rounds[-1].client_ids if key in clients]
-        fleet = self.estimator.estimate_fleet(members, block, budget_share)
-        fleet = fleet or self.estimator.estimate_fleet(clients.values(), block, budget_share)
-        has_standby_clients = len(invitations.readiness.ready) > invitations.cohort_size
+        member_rows = rows[self._clients.is_member(rows, self.open_rounds[-1].number)]
+        fleet = self.estimator.estimate_fleet(member_rows, block, budget_share)
+        fleet = fleet or self.estimator.estimate_fleet(rows, block, budget_share)
+        has_standby_clients = invitations.ready_count > invitations.cohort_size
         return plan_round(job, replace(fleet, has_standby_clients=has_standby_clients)) if fleet else None
 
 
@@ -491,6 +498,5 @@ def _get_span(item: RoundMachine) -> RoundSpan | None:
     return RoundSpan(item.opened_at, item.deadline, item.plan) if item.plan and item.deadline else None
 
 
-def _exclude_members(client_ids: Sequence[str], item: RoundMachine) -> list[str]:
-    member_ids = set(item.client_ids)
-    return [key for key in client_ids if key not in member_ids]
+def _exclude_ids(client_ids: Sequence[str], excluded_ids: Set[str]) -> list[str]:
+    return list(itertools.filterfalse(excluded_ids.__contains__, client_ids))

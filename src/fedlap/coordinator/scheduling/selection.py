@@ -4,9 +4,11 @@ Invited clients catch up in the background. Each one that is ready joins the coh
 have contributed most are released. One budget bounds the catch-up traffic.
 """
 
+import itertools
 import math
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from statistics import median
+from collections.abc import Iterable, Sequence
+
+import numpy as np
 
 from fedlap.aggregation.sizing.tenure import (
     NEW_CLIENT_CATCH_UP_RATIO,
@@ -14,7 +16,7 @@ from fedlap.aggregation.sizing.tenure import (
     compute_tenure,
 )
 from fedlap.coordinator.scheduling.budget_supply import BudgetSupply
-from fedlap.coordinator.scheduling.client_registry import InvitedClient
+from fedlap.coordinator.scheduling.client_table import ClientTable, Floats, Integers, Rows
 from fedlap.coordinator.scheduling.forecast import MIN_FIT
 from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
@@ -40,12 +42,12 @@ class CatchUpBudget:
         self.saturation = 0.0
         """From 0 to 1: how much of a round's slack busy aggregators use up."""
 
-    def add_round(self, cohort: Collection[InvitedClient], version: int) -> None:
-        """Add a round's assignments. Returning clients get only what new ones leave unspent."""
-        self._reserve = (1 - _SATURATED_BUDGET_CUT * self.saturation) * len(cohort)
+    def add_round(self, contributed_rounds: Integers, version: int) -> None:
+        """Add a round's assignments, one per element. Returning clients get only what new ones leave."""
+        self._reserve = (1 - _SATURATED_BUDGET_CUT * self.saturation) * contributed_rounds.size
         limit = 2 * self._reserve + compute_tenure(self._job, version, RETURNING_CLIENT_CATCH_UP_RATIO)
-        self._balance = min(self._balance + self._reserve, limit) if cohort else 0.0
-        self._median_contribution = median([client.report.contributed_rounds for client in cohort] or [0])
+        self._balance = min(self._balance + self._reserve, limit) if contributed_rounds.size else 0.0
+        self._median_contribution = float(np.median(contributed_rounds)) if contributed_rounds.size else 0.0
 
     def try_spend(self, check_in: CheckIn, version: int, is_early: bool) -> bool:
         """An early client would wait for most of a round, so it gets only what the last round left."""
@@ -83,8 +85,9 @@ def count_required_clients(cohort_size: int) -> int:
 
 def select_cohort(
     job: JobDescriptor,
-    ready: Sequence[InvitedClient],
-    fits: Mapping[str, float],
+    clients: ClientTable,
+    ready_rows: Rows,
+    fits: Floats,
     number: int,
     previous_ids: Sequence[str],
     cohort_size: int,
@@ -92,45 +95,39 @@ def select_cohort(
 ) -> tuple[tuple[str, ...], set[str]]:
     """Return the cohort of round `number`, and the ready clients that are no longer needed.
 
+    `fits` has one element per element of `ready_rows`.
     With `supply`, the most budget ranks first: the last rounds need min_updates clients that have some left.
     """
-    member_ids = set(previous_ids)
-
-    def rank_client(client: InvitedClient) -> tuple[bool, float]:
-        if supply is not None:
-            lead_rounds = (compute_budget_lead(job, number) - 1) * (client.client_id in member_ids)
-            return False, -supply.get_affordable_count(client.client_id, client.report) - lead_rounds
-        tenure_share = max(client.step_share, _MIN_TENURE_SHARE)
-        return client.was_assigned, client.report.contributed_rounds / tenure_share
-
-    def is_eligible(client: InvitedClient) -> bool:
-        return can_afford(job, client.report, range(number - (client.client_id in member_ids), number + 1))
-
-    # A client that never delivers has the fewest contributions, so failure_count takes precedence.
-    ranked = sorted(
-        filter(is_eligible, ready), key=lambda client: (client.failure_count, rank_client(client))
+    rows, is_member = ready_rows, clients.is_member(ready_rows, number - 1)
+    failure_counts, capacities = clients.failure_count[rows], clients.capacity[rows]
+    if supply is not None:
+        lead_rounds = (compute_budget_lead(job, number) - 1) * is_member
+        keys = [-(supply.list_affordable_counts(clients, rows) + lead_rounds).astype(float)]
+    else:
+        tenure_shares = np.maximum(clients.step_share[rows], _MIN_TENURE_SHARE)
+        keys = [clients.contributed_rounds[rows] / tenure_shares, clients.was_assigned[rows].astype(float)]
+    # The last key of lexsort ranks first. A client that never delivers has the fewest contributions, so
+    # failure_count takes precedence.
+    ranked = np.lexsort((*keys, failure_counts))
+    is_eligible = np.where(
+        is_member, clients.can_afford(rows, (number - 1, number)), clients.can_afford(rows, (number,))
     )
-    retained, missing_count = [], float(count_required_clients(cohort_size))
-    for client in ranked:
-        if missing_count > 0 or client.capacity == 0:
-            retained.append(client)
-            missing_count -= client.capacity
+    ranked = ranked[is_eligible[ranked]]
+    earlier_capacities = np.cumsum(capacities[ranked]) - capacities[ranked]
+    retained = ranked[(earlier_capacities < count_required_clients(cohort_size)) | (capacities[ranked] == 0)]
 
-    def rank_retained_client(client: InvitedClient) -> tuple[float, ...]:
-        fit = min(fits.get(client.client_id, 1.0), _POOR_FIT if supply else 1 - _FIT_TOLERANCE)
-        # A member that swapped with a standby client would lose its provisional block.
-        is_standby = supply is None and client.was_assigned and client.client_id not in member_ids
-        return fit < _POOR_FIT, client.failure_count, -fit, client.capacity > 0, is_standby
-
-    useful = (client for client in retained if fits.get(client.client_id, 1.0) >= MIN_FIT)
-    ready_ids = {client.client_id for client in ready}
-    client_ids = (
-        *(client.client_id for client in sorted(useful, key=rank_retained_client)),
-        # An otherwise unused assignment costs nothing, and a member that is away may be back in time for it.
-        *(client_id for client_id in previous_ids if client_id not in ready_ids),
-    )[:cohort_size]
-    kept_ids = {client.client_id for client in retained if client.capacity}.union(client_ids)
-    return client_ids, ready_ids - kept_ids
+    useful = retained[fits[retained] >= MIN_FIT]
+    fits = np.minimum(fits, _POOR_FIT if supply else 1 - _FIT_TOLERANCE)
+    # A member that swapped with a standby client would lose its provisional block.
+    is_standby = clients.was_assigned[rows] & ~is_member & (supply is None)
+    cohort_keys = np.stack((is_standby, capacities > 0, -fits, failure_counts, fits < _POOR_FIT))
+    selected = useful[np.lexsort(cohort_keys[:, useful])][:cohort_size]
+    # An otherwise unused assignment costs nothing, and a member that is away may be back in time for it.
+    away_ids = itertools.filterfalse(set(clients.list_ids(rows)).__contains__, previous_ids)
+    client_ids = (*clients.list_ids(rows[selected]), *itertools.islice(away_ids, cohort_size - len(selected)))
+    is_released = np.ones(len(rows), bool)
+    is_released[selected] = is_released[retained[capacities[retained] != 0]] = False
+    return client_ids, set(clients.list_ids(rows[is_released]))
 
 
 def replace_members(
