@@ -787,18 +787,12 @@ components:
           - {type: integer, minimum: 2}
           - {type: 'null'}
           default: null
-        max_update_rms:
-          anyOf:
-          - {type: number, exclusiveMinimum: 0, maximum: 10}
-          - {type: 'null'}
-          default: null
         tenure_rounds:
           anyOf:
           - {type: integer, minimum: 1}
           - {type: 'null'}
           default: null
         divergence_factor: {type: number, exclusiveMinimum: 1, default: 1.03}
-        secure_aggregation: {type: boolean, default: true}
         privacy_epsilon:
           anyOf:
           - {type: number, minimum: 0.01}
@@ -1652,7 +1646,7 @@ components:
         min_sum_size: {type: integer, minimum: 2, default: 100}
         min_noise: {type: number, minimum: 0, maximum: 10000.0, default: 0.0, description: Lowest noise multiplier
             of a job.}
-        allow_plain_updates: {type: boolean, default: false}
+        allow_plain_updates: {type: boolean, description: Ignored. Earlier releases wrote it.}
         max_epsilon:
           anyOf:
           - {type: number, minimum: 0.01}

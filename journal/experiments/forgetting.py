@@ -1,7 +1,7 @@
 """Held-out loss and drift under server rate schedules, weight decay and self-distillation.
 
     python journal/experiments/forgetting.py TRAIN.jsonl EVAL.jsonl CACHE.pt \\
-        'population=200 overlap=false secure_aggregation=false upload_bits=8 clients_per_round=2 last_rate=0'
+        'population=200 overlap=false upload_bits=8 clients_per_round=2 last_rate=0'
 
 Run it at commit 364cd10, with PYTHONPATH=. in the root. A run has the keys of the quality benchmark and of
 `Options`. The first run writes version 0's replies to CACHE.pt. See journal/forgetting.md.

@@ -27,7 +27,7 @@ for (name, fields), share in itertools.product(FLEETS.items(), (0.25, 0.5, 0.75)
         **fields,
     )
     # A plain job has no minimum sum size, which would limit min_updates.
-    job = {"min_updates": round(share * COHORT_SIZE), "secure_aggregation": False}
+    job = {"min_updates": round(share * COHORT_SIZE)}
     model = ModelTable(block_count=12, block_parameters=1_000_000)
     service = Service(
         Scenario(rounds=DAY_ROUNDS, model=model, fleet=fleet, job=job), Assumptions(patch_bits=0.1)

@@ -199,9 +199,8 @@ def test_policy_refuses_each_weaker_job():
     ]:
         assert cause in find_policy_violation(replace(job, **changes), policy, IDENTITY_KEYS)
     assert "noise multiplier" in find_policy_violation(job, PrivacyPolicy(min_noise=50), IDENTITY_KEYS)
-    assert (
-        find_policy_violation(replace(job, masking=None), PrivacyPolicy(allow_plain_updates=True), ()) is None
-    )
+    earlier_policy = PrivacyPolicy(allow_plain_updates=True)
+    assert "plain" in find_policy_violation(replace(job, masking=None), earlier_policy, IDENTITY_KEYS)
 
 
 def test_stated_epsilon_limits_all_jobs_together_unless_the_total_is_stated_too():

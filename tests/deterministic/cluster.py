@@ -148,7 +148,6 @@ class Cluster:
             clients_per_round=settings.clients_per_round,
             local_steps=LOCAL_STEPS,
             upload_bits=settings.upload_bits,
-            max_update_rms=4 * UPDATE_RMS,
             update_rms=UPDATE_RMS,
         )
         directory = self.directory / "model"

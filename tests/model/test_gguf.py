@@ -235,7 +235,7 @@ def test_seeded_file_on_a_lost_file_system_counts_as_corrupt(
 async def test_trained_values_on_a_gguf_file_survive_a_job_on_another_model(checkpoint, tmp_path):
     path = write_gguf(checkpoint, tmp_path / "model.gguf")
     model = import_checkpoint(path, compute_chunks_digest)
-    spec = JobSpec(rounds=10, clients_per_round=2, secure_aggregation=False)
+    spec = JobSpec(rounds=10, clients_per_round=2)
     chains = [create_chain(0, descriptor=create_descriptor("gguf", spec, model.layout)), create_chain(0)]
     base_digest, count = model.block_digests[0], model.layout.blocks[0].parameter_count
     with DiskStore(tmp_path / "client") as store:

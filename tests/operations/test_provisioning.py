@@ -39,6 +39,7 @@ from fedlap.operations.enrolment.enrolment_registry import (
 from fedlap.operations.enrolment.issuers import create_issuer
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.errors import ConflictError, FedlapError, InvalidInputError, UnauthenticatedError
+from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.runtime import config as runtime_config
 from fedlap.runtime.config import load_node_config, update_node_settings
 from fedlap.runtime.node import open_node
@@ -135,7 +136,7 @@ def test_misspelt_setting_is_named(tmp_path):
 
 
 def test_replacement_address_reaches_all_nodes_and_keeps_their_settings(tmp_path, run_command):
-    provision_cluster(tmp_path, coordinator_count=3)
+    provision_cluster(tmp_path, coordinator_count=3, policy=PrivacyPolicy())
     update_node_settings(get_node_directory(tmp_path, "coordinator-2"), retained_job_count=3)
     result = run_command("cluster", "replace", "coordinator-2", "--address", "new.test:8000")
     assert load_authority(tmp_path).get_replacement_entry("coordinator-2") in result.stdout
@@ -149,7 +150,7 @@ def test_replacement_address_reaches_all_nodes_and_keeps_their_settings(tmp_path
 
 
 def test_aggregators_get_a_new_coordinator_address_before_the_replacement_starts(tmp_path, run_command):
-    provision_cluster(tmp_path, coordinator_count=3)
+    provision_cluster(tmp_path, coordinator_count=3, policy=PrivacyPolicy())
     output = run_command("cluster", "replace", "coordinator-2", "--address", "new.test").stdout
     assert output.index("aggregators'") < output.index("to new.test") < output.index("other coordinators'")
 

@@ -34,21 +34,8 @@ def test_a_client_reads_a_descriptor_with_a_later_setting():
     assert decode_message(encoded, JobDescriptor) == descriptor
 
 
-@pytest.mark.parametrize(
-    ("settings", "expected_rate"),
-    [
-        ({"rounds": 1}, 1.0),
-        ({"rounds": 4}, 0.7),
-        ({"rounds": 16}, 0.35),
-        ({"rounds": 4000}, 0.25),
-        ({"server_learning_rate": 0.9}, 0.9),
-        ({"learning_rate": 1e-4}, 1.0),
-        ({"secure_aggregation": True}, 1.0),
-    ],
-)
-def test_the_descriptor_holds_a_server_rate_that_falls_with_the_passes(settings, expected_rate):
-    encoded = encode_message(
-        create_unplanned_job(block_count=4, **{"secure_aggregation": False} | settings)[0]
-    )
+@pytest.mark.parametrize(("settings", "expected_rate"), [({}, 1.0), ({"server_learning_rate": 0.9}, 0.9)])
+def test_the_descriptor_holds_the_server_rate(settings, expected_rate):
+    encoded = encode_message(create_unplanned_job(**settings)[0])
     assert json.loads(encoded)["spec"]["server_learning_rate"] == expected_rate
     assert decode_message(encoded, JobDescriptor).server_learning_rate == expected_rate

@@ -75,15 +75,15 @@ class MaskedJob:
             BlockLayout(name, parameter_count, (TensorLayout(name, (parameter_count,)),))
             for name in map(str, range(block_count))
         )
-        plain_job = create_descriptor(
+        unplanned_job = create_descriptor(
             job_id,
-            JobSpec(secure_aggregation=True, **settings),
+            JobSpec(**settings),
             ModelLayout("test", "bfloat16", 0.02, blocks),
             origin and f"{origin.job_id}@1",
         )
         envelope_key = envelope_key or certify_envelope_key(IDENTITY_KEY, job_id, ENVELOPE_PRIVATE_KEY)
         self.parameter_count = parameter_count
-        self.set_descriptor(add_masking(plain_job, policy, envelope_key, origin=origin))
+        self.set_descriptor(add_masking(unplanned_job, policy, envelope_key, origin=origin))
 
     def set_descriptor(self, descriptor):
         self.descriptor, self.masking = descriptor, descriptor.masking

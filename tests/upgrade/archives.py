@@ -10,14 +10,18 @@ import pytest
 from typer.testing import CliRunner
 
 from fedlap.cli.main import app
-from fedlap.model.provenance import verify_export
+from fedlap.client import events
 from fedlap.model.tensor_file import list_tensors, read_stored_origin, serialise_tensors
+from fedlap.operations import verify_export
 from fedlap.operations.job_control.jobs import export_job
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.device_messages import CHECK_IN_PATH, CheckIn
 from fedlap.protocol.errors import UnauthenticatedError
+from fedlap.protocol.job import JobSpec
+from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.transport.config import load_access_profile
 from fedlap.transport.http_client import HttpClient, create_client_context
+from tests.support.clients import Device, run_devices
 from tests.support.cluster import LocalCluster, reserve_port
 
 
@@ -61,7 +65,21 @@ def run_command(*arguments):
     assert result.exit_code == 0, result.output
 
 
-async def check_jobs(root, operator, phases):
+async def continue_job(root, operator, origin_id, **settings):
+    """Train job "next" with the archive's client directories and profiles, and return its verified export."""
+    origin = VersionReference(origin_id, (await operator.get_job(origin_id)).latest_version)
+    spec = JobSpec(rounds=3, clients_per_round=2, local_steps=3, **settings)
+    await operator.submit_job(JobSubmission("next", spec, origin=origin))
+    paths = [root / f"phone-{index}.toml" for index in range(2)]
+    devices = [Device(load_access_profile(path), path.with_suffix("")) for path in paths]
+    async with run_devices(*devices):
+        for device in devices:
+            await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == "next")
+    await export_job(operator, "next", root / "next", include_history=True)
+    return verify_export(root / "next")
+
+
+async def check_jobs(root, operator, phases, has_stored_origin=False):
     """Every version is there and exports, and the revocation holds."""
     for job_id, digests in json.loads((root / "manifest_digests.json").read_text()).items():
         status = await operator.get_job(job_id)
@@ -69,12 +87,16 @@ async def check_jobs(root, operator, phases):
         assert [summary.round for summary in status.history] == list(range(1, status.latest_version + 1))
         await export_job(operator, job_id, root / job_id, lambda *_: None, include_history=True)
         assert verify_export(root / job_id).version == status.latest_version
-    # The new export differs only in the origin that its metadata names.
+    # Until 0.5.0, the metadata of an export's weights did not name their origin.
     tensors = list_tensors(path := root / "finished" / "model.safetensors")
     origin = f"finished@{(await operator.get_job('finished')).latest_version}"
     assert read_stored_origin(path) == origin
     assert b"".join(serialise_tensors(tensors, origin)) == path.read_bytes()
-    assert b"".join(serialise_tensors(tensors)) == (root / "export" / "model.safetensors").read_bytes()
+    stored_origin = origin if has_stored_origin else None
+    assert (
+        b"".join(serialise_tensors(tensors, stored_origin))
+        == (root / "export" / "model.safetensors").read_bytes()
+    )
     profile = load_access_profile(root / "revoked.toml")
     async with HttpClient(create_client_context(profile.ca_certificate), profile.token) as http:
         for url in profile.coordinator_urls:

@@ -30,7 +30,6 @@ async def test_running_job_is_continued_after_the_upgrade_steps_and_clients_keep
     run_command(
         "cluster",
         "add-key-holders",
-        "--allow-plain-updates",
         "--key-holders",
         address,
         "--cluster",
@@ -42,7 +41,7 @@ async def test_running_job_is_continued_after_the_upgrade_steps_and_clients_keep
         await check_jobs(root, operator, {"finished": "finished", "running": "cancelled"})
         status = await operator.get_job("running")
         assert "--from running" in status.reason
-        spec = JobSpec(rounds=3, clients_per_round=2, local_steps=3, secure_aggregation=False)
+        spec = JobSpec(rounds=3, clients_per_round=2, local_steps=3)
         origin = VersionReference("running", status.latest_version)
         await operator.submit_job(JobSubmission("next", spec, origin=origin))
         stored_digests = [{file.name for file in path.with_suffix("").rglob("*")} for path in profile_paths]

@@ -8,17 +8,12 @@ import shutil
 
 import pytest
 
-from fedlap.client import events
-from fedlap.operations import create_backup, export_job, restore_backup, verify_export
+from fedlap.operations import create_backup, restore_backup, verify_export
 from fedlap.operations.custody.key_holder_merge import merge_history
 from fedlap.operations.job_control.jobs import validate_continuation
 from fedlap.operations.operator_client import open_operator_client
-from fedlap.protocol.job import JobSpec
-from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.replication.state_files import read_record
-from fedlap.transport.config import load_access_profile
-from tests.support.clients import Device, run_devices
-from tests.upgrade.archives import check_jobs, extract_archive, run_nodes
+from tests.upgrade.archives import check_jobs, continue_job, extract_archive, run_nodes
 
 ENDED_PHASES = {"finished": "finished", "plain": "finished", "noisy": "finished", "cancelled": "cancelled"}
 CANCELLED_PHASES = dict.fromkeys(("running", "queued", "queued-masked"), "cancelled")
@@ -27,20 +22,6 @@ CANCELLED_PHASES = dict.fromkeys(("running", "queued", "queued-masked"), "cancel
 @pytest.fixture
 def root(tmp_path, monkeypatch):
     return extract_archive("release_0_4_0.tar.xz", tmp_path, monkeypatch)
-
-
-async def continue_job(root, operator, origin_id, **settings):
-    """Train with the archive's client directories and profiles, and return the verified export."""
-    origin = VersionReference(origin_id, (await operator.get_job(origin_id)).latest_version)
-    spec = JobSpec(rounds=3, clients_per_round=2, local_steps=3, **settings)
-    await operator.submit_job(JobSubmission("next", spec, origin=origin))
-    paths = [root / f"phone-{index}.toml" for index in range(2)]
-    devices = [Device(load_access_profile(path), path.with_suffix("")) for path in paths]
-    async with run_devices(*devices):
-        for device in devices:
-            await device.wait_for_event(events.JobCompleted, lambda event: event.job_id == "next")
-    await export_job(operator, "next", root / "next", include_history=True)
-    return verify_export(root / "next")
 
 
 def test_exports_verify_with_their_statements(root):
@@ -71,7 +52,7 @@ async def test_backup_restores_and_a_plain_job_continues(root):
     restore_backup(root / "backup", node_directories[0])
     async with run_nodes(root) as operator:
         await check_jobs(root, operator, ENDED_PHASES | CANCELLED_PHASES)
-        assert (await continue_job(root, operator, "plain", secure_aggregation=False)).version == 3
+        assert (await continue_job(root, operator, "plain")).version == 3
 
 
 @pytest.mark.parametrize("data", ["lost", "rolled_back"])

@@ -57,7 +57,6 @@ async def test_upgrade_keeps_an_epsilon_only_for_a_job_that_had_no_origin(
         digest = leader.blobs.write_blob(encode_message(descriptor))
         job = replace(
             job,
-            spec=replace(job.spec, secure_aggregation=True),
             phase="cancelled",
             privacy=stored_statement,
             descriptor_digest=digest,

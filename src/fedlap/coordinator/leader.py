@@ -80,7 +80,7 @@ class Leader:
         self._channels = AggregatorChannels(node, self.pool, store, self._supervisor)
         self._monitor = LinkMonitor(node, leadership, self.pool)
         self._seal_attempt_numbers = itertools.count(1)
-        self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders, self._is_masked)
+        self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders, self._is_loaded)
         self._progress = ProgressWatch(store)
         self._enrolled_count = 0
         self._failures = FailureSummaries()
@@ -217,9 +217,8 @@ class Leader:
             )
         return clauses
 
-    def _is_masked(self, job_id: str) -> bool:
-        runner = self._supervisor.runners.get(job_id)
-        return runner is not None and runner.chain.descriptor.masking is not None
+    def _is_loaded(self, job_id: str) -> bool:
+        return job_id in self._supervisor.runners
 
     def _find_outage(self, job_id: str) -> Reason | None:
         if not self.pool.live and self.pool.other_history_ids:
@@ -230,7 +229,7 @@ class Leader:
             return Reason("no_aggregator", "no aggregator is reachable; start one")
         if error := self._registrations.errors.get(job_id):
             return Reason("no_key_holder", error)
-        if self._is_masked(job_id) and (node_ids := self.pool.list_unchecked_ids()):
+        if node_ids := self.pool.list_unchecked_ids():
             return Reason(
                 "no_key_holder", f"the uploads at {', '.join(node_ids)} await the key holders' check"
             )
@@ -284,21 +283,6 @@ def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:
     )
 
 
-def _describe_unconfirmed_origin(job: JobRecord, state: ServiceState) -> str:
-    """An origin that ended at version 0 has only its own origin's version, so --from must not name it."""
-    first = job
-    while (origin := state.find_job(first.origin_id or "")) and origin.latest_version == 0 and origin.origin:
-        first = origin
-    version, source = job.origin, job.origin_id
-    if first is not job:
-        version = f"{job.origin}, which is {first.origin},"
-        source = f"the job that replaced {job.origin_id} (without one, --from {first.origin_id})"
-    return (
-        f"release 0.5.0 queued it from {version} before that job ended, so it may omit later rounds; "
-        f"resume it to start from that version, or submit again --from {source} and cancel it"
-    )
-
-
 def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
     if job.phase == "paused" and job.divergence_reason:
         advice = (
@@ -314,8 +298,6 @@ def _describe_phase(job: JobRecord, state: ServiceState) -> tuple[str, str]:
             "the key holders lacked the job's key or were at another round; resume it if their data has "
             "returned, else cancel it and submit --from it",
         )
-    if job.phase == "paused" and job.is_origin_unconfirmed:
-        return "unconfirmed_origin", _describe_unconfirmed_origin(job, state)
     if job.phase == "finished" and job.spec.kind == "evaluation":
         return "finished", "; ".join(job.quality.list_clauses())
     if job.phase == "finished":

@@ -66,11 +66,9 @@ async def _load_source_versions(job: JobRecord, blobs: LocalBlobs) -> JobRecord:
     """An unreadable descriptor must not stop the leader. The next leader tries again."""
     with contextlib.suppress(FedlapError):
         descriptor = await blobs.load_descriptor(job)
-        origin_id = (descriptor.origin or "").partition("@")[0]
         return replace(
             job,
             source_versions=list_source_versions(descriptor),
-            is_origin_unconfirmed=job.phase == "queued" and origin_id in job.awaited_job_ids,
             privacy=describe_privacy(descriptor),
             cost_limits=compute_cost_limits(descriptor.guarantee) if descriptor.guarantee else None,
         )

@@ -12,7 +12,7 @@ from fedlap.protocol.errors import FedlapError
 from fedlap.runtime.config import NodeConfig, load_node_config
 from fedlap.runtime.logs import configure_logging
 from fedlap.runtime.node import run_until_signalled
-from fedlap.security.files import has_current_format
+from fedlap.security.files import has_current_credentials, has_current_format
 
 logger = logging.getLogger(__name__)
 
@@ -20,9 +20,10 @@ logger = logging.getLogger(__name__)
 def _upgrade_credentials(config: NodeConfig) -> None:
     """An upgrade ends with the authority's file, so an outdated one may also mean that another is running."""
     roots = config.directory.resolve().parents[1:3]
-    paths = [config.credentials_path, *(root / "authority.toml" for root in roots)]
+    paths = [root / "authority.toml" for root in roots if os.access(root / "authority.toml", os.R_OK)]
     try:
-        if not all(has_current_format(path) for path in paths if os.access(path, os.R_OK)):
+        is_current = has_current_credentials(config.credentials_path, config.role == "coordinator")
+        if not (is_current and all(map(has_current_format, paths))):
             from fedlap.operations.cluster.upgrade import upgrade_before_start
 
             upgrade_before_start(config.directory)

@@ -37,9 +37,6 @@ _MAX_WEIGHT_RMS = 3.39e38
 
 # Default Adam step size per unit of weight RMS. See journal/learning-rate.md.
 RELATIVE_LEARNING_RATE = 0.005
-# The default server rate of a job of one pass over the blocks, and of a long job. See journal/forgetting.md.
-_ONE_PASS_SERVER_RATE = 0.7
-_MIN_SERVER_RATE = 0.25
 # Adam moves a weight by about learning_rate per step at most; the factors leave room for quantiser noise.
 _RMS_LIMIT_FACTOR = 2.0
 _MAGNITUDE_LIMIT_FACTOR = 4.0
@@ -66,9 +63,8 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     overlap: bool = True
     """Train round r on version r-2 while round r-1 is in transit. False waits for version r-1."""
     upload_bits: UploadBits | Literal["auto"] = "auto"
-    """The most bits per parameter of an update. A masked job trains as many stripes as fit, and with "auto"
-    as many as its noise justifies. A client that would lose steps sends less, except for a number with
-    plain updates, for which "auto" is 4."""
+    """The most bits per parameter of an update. The job trains as many stripes as fit, and with "auto" as
+    many as its noise justifies. A client that would lose steps sends fewer stripes."""
     download: Literal["patch", "raw"] = "patch"
     revision_precision: Literal["grid", "full"] = "grid"
     """With "grid", a revision's matrices are rounded to a grid. "full" takes several times the downloads."""
@@ -81,17 +77,13 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     learning_rate: _Rate | None = None
     """Adam step size on clients. None scales with the RMS of the model's weights."""
     server_learning_rate: _Rate | None = None
-    """Factor on the mean update, and in a masked job on the planned rate. A descriptor holds a number."""
+    """Factor on the planned rate. A descriptor holds a number."""
     min_updates: Annotated[int, msgspec.Meta(ge=2)] | None = None
     """No version is built from fewer updates. None is half of clients_per_round, and at least 2."""
-    max_update_rms: _Rate | None = None
-    """Aggregators refuse an update with a larger RMS. None derives it from Adam's largest step."""
     tenure_rounds: Annotated[int, msgspec.Meta(ge=1)] | None = None
     """Mean consecutive rounds per client. Shorter costs catch-up traffic. None follows a traffic budget."""
     divergence_factor: Annotated[float, msgspec.Meta(gt=1)] = 1.03
     """The job pauses when its held-out perplexity has risen by this factor: its loss, by the logarithm."""
-    secure_aggregation: bool = True
-    """False lets aggregators read each update, and only clients whose policy allows that take part."""
     privacy_epsilon: EpsilonSetting = None
     """The guarantee per client. None is the limit of the key holders' policy, and inf means no noise."""
     privacy_delta: Delta | None = None
@@ -99,7 +91,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     fleet_size: Annotated[int, msgspec.Meta(ge=2)] | None = None
     """Clients that will take part: more need less noise. None is the number that is enrolled."""
     update_rms: _Rate | None = None
-    """RMS of a typical update, near which masked updates are clipped. None derives it for Adam."""
+    """RMS of a typical update, near which updates are clipped. None derives it for Adam."""
     eligibility: Eligibility = msgspec.field(default_factory=dict)
     """Only clients whose attributes meet every condition are invited."""
     priority: Annotated[float, msgspec.Meta(ge=0.01, le=100)] = 1.0
@@ -123,13 +115,11 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
             raise ValueError(f"local_steps x batch_size exceeds {MAX_UPDATE_WEIGHT}")
         if self.kind == "training" and (self.baseline or self.candidate):
             raise ValueError('baseline and candidate need kind = "evaluation"')
-        if self.kind == "evaluation" and (self.rounds != 1 or not self.secure_aggregation):
-            raise ValueError('kind = "evaluation" needs rounds = 1 and secure_aggregation = true')
+        if self.kind == "evaluation" and self.rounds != 1:
+            raise ValueError('kind = "evaluation" needs rounds = 1')
         normalise_epsilon(self, "privacy_epsilon")
         for name in self.periods:
             parse_period(name)
-        if self.privacy_epsilon not in (None, "inf") and not self.secure_aggregation:
-            raise ValueError("privacy_epsilon needs secure_aggregation = true")
         if self.fleet_size is not None and self.fleet_size < self.clients_per_round:
             raise ValueError(
                 f"fleet_size ({self.fleet_size}) is below clients_per_round ({self.clients_per_round})"
@@ -138,6 +128,23 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
 
 class WrittenJobSpec(JobSpec, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Settings that a person wrote, in which an unknown key is a mistake."""
+
+    # Keys of earlier releases. Each is accepted with its former default.
+    secure_aggregation: bool = True
+    range_check: str = "full"
+    max_update_rms: float | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if not self.secure_aggregation:
+            raise ValueError(
+                "remove secure_aggregation = false: every job now masks its updates. "
+                'For a job without noise, set privacy_epsilon = "inf"'
+            )
+        if self.range_check != "full":
+            raise ValueError("remove range_check and upgrade the clients: every update now proves its norm")
+        if self.max_update_rms is not None:
+            raise ValueError("remove max_update_rms: every update is now clipped near update_rms")
 
     def get_spec(self) -> JobSpec:
         return JobSpec(**{name: getattr(self, name) for name in JobSpec.__struct_fields__})
@@ -172,7 +179,7 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     origin: str | None = None
     """JOB@VERSION that this job continues, if any."""
     masking: MaskingParameters | None = None
-    """None for plain updates. This field decides, not spec.secure_aggregation."""
+    """None before the job is planned, and in a plain job, which only earlier releases ran."""
     comparison: Comparison | None = None
     """None unless the job is an evaluation. This field decides, not spec.kind."""
     quanta: tuple[tuple[float, ...], ...] = ()
@@ -185,7 +192,9 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_masking(self) -> MaskingParameters:
         if self.masking is None:
-            raise InvalidInputError(f"job {self.job_id} does not use secure aggregation")
+            raise InvalidInputError(
+                f"job {self.job_id} has plain updates, which only earlier releases accepted"
+            )
         return self.masking
 
     def get_guarantee(self) -> FormalGuarantee:
@@ -225,7 +234,7 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def provisional_rate(self) -> float:
         """The factor on a client's own update in its provisional block."""
-        return min(self.server_learning_rate, 1.0) if self.masking else self.server_learning_rate
+        return min(self.server_learning_rate, 1.0)
 
     def compute_tensor_rate(self, tensor: TensorLayout) -> float:
         """Return the factor on the mean update of `tensor`."""
@@ -263,15 +272,6 @@ def create_schedule(block_count: int, round_count: int, seed: int) -> tuple[int,
     return tuple(order[index % block_count] for index in range(round_count))
 
 
-def _choose_server_rate(spec: JobSpec, layout: ModelLayout) -> float:
-    """Keep the distance from version 0, which grows with the square root of the passes, about constant."""
-    # The rule was tuned with the default learning_rate, and a masked job has a rate_factor of its own.
-    if spec.learning_rate is not None or spec.secure_aggregation:
-        return 1.0
-    pass_count = spec.rounds / len(layout.blocks)
-    return min(max(_ONE_PASS_SERVER_RATE / math.sqrt(pass_count), _MIN_SERVER_RATE), 1.0)
-
-
 def compute_min_gain_clip(spec: JobSpec) -> float:
     """Return twice the self-pause's margin, or 0 if the job has no self-pause that a clip could allow."""
     margin = math.log(spec.divergence_factor)
@@ -284,10 +284,6 @@ def validate_new_spec(spec: JobSpec) -> None:
     for name, limit in _SETTING_LIMITS.items():
         if (value := getattr(spec, name)) is not None and value > limit:
             raise InvalidInputError(f"{name} must be at most {limit:g}; got {reprlib.repr(value)}")
-    if spec.gain_clip is not None and not spec.secure_aggregation:
-        raise InvalidInputError(
-            f"gain_clip needs secure_aggregation = true; remove it: a plain job clips at {MAX_GAIN_CLIP:g}"
-        )
     if spec.gain_clip is not None and spec.gain_clip < (min_clip := compute_min_gain_clip(spec)):
         raise InvalidInputError(
             f"gain_clip ({spec.gain_clip:g}) hides a rise of divergence_factor ({spec.divergence_factor:g}) "
@@ -295,12 +291,11 @@ def validate_new_spec(spec: JobSpec) -> None:
         )
 
 
-def resolve_spec(spec: JobSpec, layout: ModelLayout) -> JobSpec:
+def resolve_spec(spec: JobSpec) -> JobSpec:
     """Return `spec` as a descriptor records it. The rules for new jobs are not applied."""
     if spec.kind == "evaluation":
         spec = msgspec.structs.replace(spec, overlap=False, revision_precision="full")
-    server_rate = spec.server_learning_rate or _choose_server_rate(spec, layout)
-    return msgspec.structs.replace(spec, server_learning_rate=server_rate)
+    return msgspec.structs.replace(spec, server_learning_rate=spec.server_learning_rate or 1.0)
 
 
 def create_descriptor(
@@ -310,13 +305,13 @@ def create_descriptor(
     validate_new_spec(spec)
     if not layout.weight_rms <= _MAX_WEIGHT_RMS:
         raise InvalidInputError(f"weight_rms must be at most {_MAX_WEIGHT_RMS:g}; got {layout.weight_rms:g}")
-    spec = resolve_spec(spec, layout)
+    spec = resolve_spec(spec)
     if spec.overlap and len(layout.blocks) < 2:
         raise InvalidInputError("overlap = true needs a model with at least 2 blocks; this model has 1")
     learning_rate = spec.learning_rate or RELATIVE_LEARNING_RATE * layout.weight_rms
     if learning_rate <= 0:
         raise InvalidInputError("learning_rate is required for a model whose weights are all zero")
-    max_update_rms = spec.max_update_rms or max(
+    max_update_rms = max(
         _RMS_LIMIT_FACTOR * learning_rate * spec.local_steps, _MIN_RELATIVE_RMS_LIMIT * layout.weight_rms
     )
     return JobDescriptor(

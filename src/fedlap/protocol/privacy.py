@@ -61,7 +61,8 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     min_sum_size: SumSize = DEFAULT_MIN_SUM_SIZE
     min_noise: NoiseMultiplier = 0.0
     """Lowest noise multiplier of a job."""
-    allow_plain_updates: bool = False
+    allow_plain_updates: bool | msgspec.UnsetType = msgspec.UNSET
+    """Permits nothing. True shows that an earlier release may have run plain jobs under this policy."""
     max_epsilon: EpsilonSetting = None
     """Limit for a job together with the jobs that it continues. None is 8, and inf permits no noise."""
     max_total_epsilon: EpsilonSetting = None
@@ -72,6 +73,8 @@ class PrivacyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """Jobs from before budget_period count against the chats before this day. None is all chats."""
 
     def __post_init__(self) -> None:
+        if not self.allow_plain_updates:
+            msgspec.structs.force_setattr(self, "allow_plain_updates", msgspec.UNSET)
         normalise_epsilon(self, "max_epsilon")
         normalise_epsilon(self, "max_total_epsilon")
 

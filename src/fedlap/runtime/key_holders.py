@@ -127,8 +127,8 @@ class KeyHolderClient:
     def get_http_client(self) -> HttpClient:
         if self._http is None:
             raise InvalidInputError(
-                "secure aggregation needs key holders, and this node's directory names none; "
-                "add key holders to the cluster, or set secure_aggregation = false"
+                "every job needs key holders, and this node's directory names none: "
+                "run `fedlap cluster add-key-holders`, and deploy the nodes' directories"
             )
         return self._http
 

@@ -23,6 +23,13 @@ def has_current_format(path: Path) -> bool:
     return read_toml_file(path).get("format_version", 1) not in _EARLIER_FORMATS
 
 
+def has_current_credentials(path: Path, is_coordinator: bool) -> bool:
+    """Until job format 7, a coordinator had no sample_key_fingerprint."""
+    return has_current_format(path) and (
+        not is_coordinator or "sample_key_fingerprint" in read_toml_file(path)
+    )
+
+
 def load_node_credentials(path: Path) -> NodeCredentials:
     if not has_current_format(path):
         raise InvalidInputError(

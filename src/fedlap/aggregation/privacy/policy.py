@@ -25,16 +25,15 @@ def find_policy_violation(
         return f"the job has format {job.format_version}: continue it with `job submit JOB_FILE --from JOB`"
     if missing_names := list_missing_capabilities(job.spec.eligibility):
         return f"the job requires the capability {missing_names[0]}, which this release lacks"
-    if job.comparison and not (
-        job.masking and job.spec.rounds == 1 and len(job.comparison.baseline_blocks) == len(job.layout.blocks)
+    if (masking := job.masking) is None:
+        return "the job has plain updates"
+    if job.comparison and (job.spec.rounds, len(job.comparison.baseline_blocks)) != (
+        1,
+        len(job.layout.blocks),
     ):
-        return "an evaluation needs secure aggregation, one round and a baseline with all blocks"
+        return "an evaluation needs one round and a baseline with all blocks"
     if violation := find_period_violation(job, policy):
         return violation
-    if (masking := job.masking) is None:
-        if policy.allow_plain_updates and policy.total_epsilon == math.inf:
-            return None
-        return "the job has secure_aggregation = false, and the policy does not allow plain updates"
     if not is_envelope_key_certified(masking.envelope_key, job.job_id, identity_keys):
         return "the job's envelope key is not certified by the key holders that the profile names"
     if masking.min_sum_size < policy.min_sum_size:

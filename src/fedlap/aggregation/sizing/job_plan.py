@@ -2,46 +2,26 @@
 
 from msgspec.structs import replace
 
-from fedlap.aggregation.privacy.policy import find_period_violation, find_policy_violation
-from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking, require_min_sum_size
+from fedlap.aggregation.privacy.policy import find_period_violation
+from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor, create_schedule
 from fedlap.protocol.key_holder_messages import PolicyReply
-from fedlap.protocol.privacy import PrivacyPolicy
 
 
-def plan_job(
-    job: JobDescriptor, reply: PolicyReply | None, origin: JobDescriptor | None = None
-) -> JobDescriptor:
-    """Return `job` with a blank envelope key. Raise InvalidInputError if it cannot run under `reply`.
-
-    `reply` is None for a cluster without key holders.
-    """
+def plan_job(job: JobDescriptor, reply: PolicyReply, origin: JobDescriptor | None = None) -> JobDescriptor:
+    """Return `job` with a blank envelope key. Raise InvalidInputError if it cannot run under `reply`."""
     _require_decodable(job)
     if origin is not None and job.origin is not None:
         job = _continue_schedule(job, origin, int(job.origin.rpartition("@")[2]))
-    if violation := find_period_violation(job, reply.policy if reply else PrivacyPolicy()):
+    if violation := find_period_violation(job, reply.policy):
         raise InvalidInputError(violation)
-    if reply is None:
-        if job.spec.secure_aggregation:
-            raise InvalidInputError(
-                "secure aggregation needs key holders, and the cluster has none; "
-                "add key holders to the cluster, or set secure_aggregation = false"
-            )
-        return job
-    if job.spec.secure_aggregation:
-        job = add_masking(
-            job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys, reply.costs
-        )
-        _require_decodable(job)
-        return job
-    if violation := find_policy_violation(job, reply.policy, ()):
-        raise InvalidInputError(
-            f"{violation}: remove that setting, or use a cluster made with --allow-plain-updates"
-        )
-    require_min_sum_size(job, reply.policy)
-    return replace(job, min_updates=max(job.min_updates, reply.policy.min_sum_size))
+    job = add_masking(
+        job, reply.policy, BLANK_KEY, reply.enrolled_count, origin, reply.operator_holds_keys, reply.costs
+    )
+    _require_decodable(job)
+    return job
 
 
 def _continue_schedule(job: JobDescriptor, origin: JobDescriptor, version: int) -> JobDescriptor:

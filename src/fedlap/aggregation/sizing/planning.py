@@ -50,14 +50,6 @@ _MIN_MEAN_LEVELS = 10
 _MIN_SPLIT_COHORT_SIZE = 30
 
 
-def require_min_sum_size(job: JobDescriptor, policy: PrivacyPolicy) -> None:
-    if job.spec.clients_per_round < policy.min_sum_size:
-        raise InvalidInputError(
-            f"clients_per_round ({job.spec.clients_per_round}) is below the key holders' minimum sum size "
-            f"({policy.min_sum_size}): raise it, or ask the key holders for a lower --min-sum-size"
-        )
-
-
 def add_masking(
     job: JobDescriptor,
     policy: PrivacyPolicy,
@@ -69,7 +61,11 @@ def add_masking(
 ) -> JobDescriptor:
     """Return `job` with secure aggregation. Raise InvalidInputError, with the fix, if none meets `policy`."""
     spec = job.spec
-    require_min_sum_size(job, policy)
+    if spec.clients_per_round < policy.min_sum_size:
+        raise InvalidInputError(
+            f"clients_per_round ({spec.clients_per_round}) is below the key holders' minimum sum size "
+            f"({policy.min_sum_size}): raise it, or ask the key holders for a lower --min-sum-size"
+        )
     # Noise exists only with a guarantee.
     max_epsilon = (
         DEFAULT_EPSILON if policy.min_noise and policy.job_epsilon == math.inf else policy.job_epsilon

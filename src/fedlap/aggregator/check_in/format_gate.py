@@ -14,7 +14,6 @@ class CheckInHeader(msgspec.Struct):
     """The fields of a check-in that every format has."""
 
     format_version: int | None = None
-    max_job_format: int = FORMAT_VERSION
     job_id: object = None
     is_available: object = True
 

@@ -127,7 +127,7 @@ class CheckInService:
             if not header.is_probe:
                 self._record_contact(ClientContact(identity.subject, identity.token_id, rejection="format"))
             return refusal
-        request = replace(decode_message(body, CheckIn), max_job_format=header.max_job_format)
+        request = decode_message(body, CheckIn)
         reply = await self.answer_check_in(identity.subject, identity.token_id, request)
         will_return = request.is_available or request.is_job_declined
         retry_seconds = reply.retry_after_seconds if will_return else None

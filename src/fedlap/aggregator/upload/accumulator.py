@@ -6,12 +6,12 @@ Every byte that is read from a file is verified, so the sums are always those of
 """
 
 import threading
-from collections import defaultdict
 from collections.abc import Collection
 
 import numpy as np
 
-from fedlap.aggregation.schemes.scheme import AggregationScheme, Sums
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.spool import SpooledUpload
 from fedlap.codec.ring import add_words
@@ -33,7 +33,7 @@ UploadSet = frozenset[SpooledUpload]
 class Segment:
     """The sums [start, stop). The methods block and are thread-safe."""
 
-    def __init__(self, start: int, stop: int, scheme: AggregationScheme) -> None:
+    def __init__(self, start: int, stop: int, scheme: MaskedScheme) -> None:
         self.start = start
         self.stop = stop
         self.uploads: UploadSet = frozenset()
@@ -121,24 +121,18 @@ class Segment:
 
     def _fold_uploads(self, sums: Sums, sum_ranges: dict[SpooledUpload, range], sign: int) -> UploadSet:
         """Return the uploads that were skipped, because they have failed."""
-        groups: defaultdict[range, list[SpooledUpload]] = defaultdict(list)
+        skipped = set[SpooledUpload]()
         for upload, sum_range in sum_ranges.items():
             if sum_range:
-                groups[sum_range].append(upload)
-        skipped, batch_size = set[SpooledUpload](), self._scheme.fold_batch_size
-        for sum_range, remaining in groups.items():
-            part = sums[sum_range.start - self.start : sum_range.stop - self.start]
-            while batch := remaining[-batch_size:]:
-                del remaining[-batch_size:]
+                part = sums[sum_range.start - self.start : sum_range.stop - self.start]
                 try:
-                    self._scheme.fold_updates(part, sum_range.start, batch, sign)
+                    self._scheme.fold_updates(part, sum_range.start, [upload], sign)
                 except SpoolCorruptionError:
-                    skipped.update(upload for upload in batch if upload.error is not None)
-                    remaining += [upload for upload in batch if upload not in skipped]
+                    skipped.add(upload)
         return frozenset(skipped)
 
 
-def create_segments(sum_count: int, scheme: AggregationScheme) -> list[Segment]:
+def create_segments(sum_count: int, scheme: MaskedScheme) -> list[Segment]:
     size = next(
         (size for size in _SEGMENT_SIZES if size * _MAX_SEGMENT_COUNT >= sum_count), _SEGMENT_SIZES[-1]
     )

@@ -11,7 +11,7 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.norm_check import UpdateSketcher
 from fedlap.aggregation.schemes.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import Segment, UploadSet, create_segments, plan_fold
@@ -55,7 +55,7 @@ class OpenRound:
         self.number = number
         self.base_digest = chain.digests[self.job.get_base_version(number)]
         self.reference = RoundReference(chain.descriptor_digest, number)
-        self._scheme = create_scheme(self.job, chain.descriptor_digest)
+        self._scheme = MaskedScheme(self.job, chain.descriptor_digest)
         self.sum_count = self._scheme.count_sums(self.job.count_parameters(number))
         self.max_update_size_bytes, self.min_update_size_bytes = (
             self._scheme.compute_update_size(self.job.count_parameters(number), self._scheme.widths[end])
@@ -63,7 +63,7 @@ class OpenRound:
         )
         self.uploads: dict[str, SpooledUpload] = {}
         self.unchecked: dict[SpooledUpload, float] = {}
-        """Complete masked uploads that await the key holders' verdict, with the time of their completion."""
+        """Complete uploads that await the key holders' verdict, with the time of their completion."""
         self.is_job_refused = False
         """The key holders do not serve the job, so `unchecked` is neither delayed nor active."""
         self.contributions: dict[str, Contribution] = {}
@@ -135,12 +135,11 @@ class OpenRound:
             raise UnavailableError("this client's earlier uploads are being deleted", RETRY_AFTER_SECONDS)
         require_capacity()
         self._quota.reserve_bytes(size_bytes)
-        sketcher = fold_bytes = None
-        if self.job.masking is not None:
-            sketcher = UpdateSketcher(self.job.get_masking(), self._sample_key)
-            # The event loop receives a smaller upload, and must not wait for a segment.
-            if size_bytes > MAX_INLINE_BYTES:
-                fold_bytes = ArrivalFolder(self._segments, self.job.masking.ring_bits).fold_bytes
+        masking, fold_bytes = self.job.get_masking(), None
+        # The event loop receives a smaller upload, and must not wait for a segment.
+        if size_bytes > MAX_INLINE_BYTES:
+            fold_bytes = ArrivalFolder(self._segments, masking.ring_bits).fold_bytes
+        sketcher = UpdateSketcher(masking, self._sample_key)
         upload = SpooledUpload(
             self._quota.spool, client_id, digest, size_bytes, validator, sketcher, fold_bytes
         )
@@ -177,9 +176,6 @@ class OpenRound:
             return
         if upload.error is not None:
             self._discard_upload(upload)
-        elif upload.contribution is not None and self.job.masking is None:
-            self.contributions[upload.client_id] = upload.contribution
-            self.completion_times[upload.client_id] = time.monotonic()
         elif upload.contribution is not None:
             self.unchecked.setdefault(upload, time.monotonic())
             self.changed.notify()

@@ -72,7 +72,7 @@ class _RoundChecks:
     async def send_hints(self) -> None:
         """Paced uploads all end at the deadline. Hints let the key holders do their work before it."""
         backoff = Backoff(_HINT_INTERVAL_SECONDS)
-        while self._round.job.masking is not None:
+        while True:
             await self._round.changed.wait_until(lambda: self._round.transfers)
             hints = {
                 upload: upload.hint

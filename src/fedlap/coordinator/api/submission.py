@@ -215,7 +215,7 @@ class Submission:
                 message.model is not None
                 and not _is_same_model(message.model, recorded_model, existing.release)
             )
-            or recorded.spec != resolve_spec(replace(message.spec, **inherited_values), recorded.layout)
+            or recorded.spec != resolve_spec(replace(message.spec, **inherited_values))
         ):
             if message.idempotency_key is None:
                 raise ConflictError(f"another job already has the id {message.job_id!r}")

@@ -111,9 +111,10 @@ class StateCodec:
             return ServiceState()
         if is_format_1(payload):
             state = await self._decode_value(payload, ServiceState)
-            # Format 1 lacks these settings, whose defaults do not describe its jobs.
-            settings = {"secure_aggregation": False, "revision_precision": "full"}
-            jobs = tuple(replace(job, spec=replace(job.spec, **settings)) for job in state.jobs)
+            # Format 1 lacks this setting, whose default does not describe its jobs.
+            jobs = tuple(
+                replace(job, spec=replace(job.spec, revision_precision="full")) for job in state.jobs
+            )
             return replace(state, jobs=jobs, ended_job_ids=Log(job.job_id for job in jobs if job.has_ended))
         stored = await self._decode_value(payload, _Payload)
         digest, jobs = self._other_jobs

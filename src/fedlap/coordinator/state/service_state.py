@@ -89,8 +89,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     batch_id: str | None = None
     source_versions: tuple[str, ...] | None = None
     """As JOB@VERSION: its origin, or its baseline and candidate. See upgrade.complete_job_records."""
-    is_origin_unconfirmed: bool = False
-    """Release 0.5.0 queued it behind its origin, and may have chosen the version. See _start_job."""
     is_interrupted: bool = False
     """A restore or an upgrade cancelled the job. Neither a continuation nor `job cancel` has released it."""
     is_restored: bool = False
@@ -336,25 +334,8 @@ def start_queued_jobs(state: ServiceState, unix_seconds: float | None = None) ->
             sizes = [item.spec.clients_per_round for item in state.jobs if item.is_started or item is job]
             if len(sizes) > MAX_STARTED_JOBS or sum(sizes) > MAX_STARTED_CLIENTS_PER_ROUND:
                 break
-            state = state.replace_job(_start_job(state, job, unix_seconds))
+            state = state.replace_job(replace(job, phase="running", started_unix_seconds=unix_seconds))
     return state
-
-
-def _start_job(state: ServiceState, job: JobRecord, unix_seconds: float | None) -> JobRecord:
-    """An unconfirmed origin pauses the job, unless it is the last version of the origin's job.
-
-    Version 0 of a continuation confirms nothing, because it can be an early version of a third job.
-    """
-    job = replace(job, started_unix_seconds=unix_seconds)
-    if job.is_origin_unconfirmed:
-        origin = state.find_job(job.origin_id or "")
-        if (
-            origin is None
-            or job.origin != f"{origin.job_id}@{origin.latest_version}"
-            or (origin.latest_version == 0 and origin.origin is not None)
-        ):
-            return replace(job, phase="paused")
-    return replace(job, phase="running", is_origin_unconfirmed=False)
 
 
 def control_job(
@@ -380,7 +361,6 @@ def control_job(
         divergence_reason=divergence_reason,
         controller=controller,
         is_key_lost=False,
-        is_origin_unconfirmed=False,
         failure=None,
     )
     return _release_working_state(job) if job.has_ended else job

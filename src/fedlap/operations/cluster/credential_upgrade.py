@@ -10,17 +10,9 @@ from fedlap.operations.cluster.provisioning import (
     load_topology,
 )
 from fedlap.runtime.config import CREDENTIALS_FILE_NAME
-from fedlap.security.files import has_current_format
+from fedlap.security.files import has_current_credentials
 from fedlap.security.machines import parse_machine_id
 from fedlap.security.tokens import read_unverified_claims
-from fedlap.storage.toml_files import read_toml_file
-
-
-def has_current_credentials(path: Path, is_coordinator: bool) -> bool:
-    """Until job format 7, a coordinator had no sample_key_fingerprint."""
-    return has_current_format(path) and (
-        not is_coordinator or "sample_key_fingerprint" in read_toml_file(path)
-    )
 
 
 def list_credential_changes(directory: Path) -> list[str]:

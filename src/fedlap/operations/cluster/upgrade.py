@@ -8,16 +8,13 @@ from pathlib import Path
 
 from fedlap.coordinator.state.migration import read_state
 from fedlap.operations.cluster import provisioning
-from fedlap.operations.cluster.credential_upgrade import (
-    has_current_credentials,
-    list_credential_changes,
-    upgrade_credentials,
-)
+from fedlap.operations.cluster.credential_upgrade import list_credential_changes, upgrade_credentials
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import FedlapError, NotFoundError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.replication import state_files
 from fedlap.runtime.config import NODE_FILE_NAME, NodeConfig, load_node_config
+from fedlap.security.files import has_current_credentials
 from fedlap.storage.blobs import BlobStore
 from fedlap.storage.locks import lock_directory, wait_for_directory_lock
 

@@ -68,7 +68,7 @@ class PolicyOptions:
             # The key holders and the clients delay it if their own clocks show that a job read later chats.
             changes["budget_start"] = compute_budget_start(time.time())
         try:
-            return msgspec.convert(msgspec.structs.asdict(policy) | changes, PrivacyPolicy)
+            return msgspec.convert(msgspec.to_builtins(policy) | changes, PrivacyPolicy)
         except msgspec.ValidationError as error:
             raise InvalidInputError(f"invalid privacy policy: {error}") from error
 

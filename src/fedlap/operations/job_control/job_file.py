@@ -30,10 +30,6 @@ class _JobFile(WrittenJobSpec, frozen=True, kw_only=True):
 def read_job_file(path: Path, **inherited_keys: object) -> tuple[JobSpec, str | None]:
     """Return the specification and the model: a hub name, or a directory relative to the file."""
     document = read_toml_file(path)
-    if "range_check" in document:
-        raise InvalidInputError(
-            f"{path}: remove range_check, and upgrade the clients: every update now has a proof of its norm"
-        )
     defaults = {"rounds": 1} if document.get("kind") == "evaluation" else {}
     job_file = convert_document(defaults | inherited_keys | document, _JobFile, path)
     if job_file.kind == "evaluation" and job_file.model:
