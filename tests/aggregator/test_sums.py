@@ -48,7 +48,7 @@ async def test_sum_depends_only_on_the_selection(leader, tmp_path):
             assert not any(each.is_discarded for each in planned)
             has_folded_prefix |= any(each.contribution is None for each in planned)
             segment.set_uploads(planned)
-        if step % 10 == 0:
+        if step >= 300 and step % 5 == 0:  # A selection empties the next batch, so the first steps have none.
             selection = frozenset(
                 each for each in live_uploads if each.contribution and generator.random() < 0.9
             )

@@ -20,7 +20,8 @@ Bits = NDArray[np.uint16]
 Bytes = NDArray[np.uint8]
 Floats = NDArray[np.float32]
 Integers = NDArray[np.int64]
-Buffer = bytes | bytearray | memoryview | mmap | Bytes
+BytesLike = bytes | bytearray | memoryview
+Buffer = BytesLike | mmap | Bytes
 
 _FunctionT = TypeVar("_FunctionT", bound=Callable[..., Any])
 _ScalarT = TypeVar("_ScalarT", bound=np.generic)
@@ -78,4 +79,5 @@ count_leading_zeros = _import_with_numba("jit", "count_leading_zeros")
 count_trailing_zeros = _import_with_numba("jit", "count_trailing_zeros")
 add_levels = _import_with_numba("simd", "add_levels")
 sum_level_squares = _import_with_numba("simd", "sum_level_squares")
-add_signed_rows = _import_with_numba("sketch_simd", "add_signed_rows")
+add_packed_lanes = _import_with_numba("ring_simd", "add_packed_lanes")
+add_signed_rows = _import_with_numba("ring_simd", "add_signed_rows")

@@ -13,17 +13,15 @@ from fedlap.codec.kernels import (
     Buffer,
     Bytes,
     Floats,
-    compile_inline,
+    add_packed_lanes,
     compile_kernel,
     get_address,
-    load_uint8,
-    load_uint16,
-    load_uint32,
     store_int64,
     view_bytes,
 )
 
 Words = NDArray[Any]
+_LANE_COUNT = 32
 
 
 def get_word_dtype(bits: int) -> np.dtype[Any]:
@@ -71,49 +69,29 @@ def pack_words(words: Words, bits: int) -> bytes:
     return output[:size_bytes].tobytes()
 
 
-@compile_inline
-def _load_pair(address: int, pair: int, bits: int) -> tuple[Any, Any]:
-    """Return two words, with arbitrary bits above `bits`. Byte loads at a constant stride vectorise."""
-    offset, word_bytes = pair * (bits // 4), (bits + 7) // 8
-    low = high = np.uint32(0)
-    for byte in range(word_bytes):
-        low = np.uint32(low | load_uint8(address, offset + byte) << 8 * byte)
-        high = np.uint32(high | load_uint8(address, offset + bits // 8 + byte) << 8 * byte)
-    return low, np.uint32(high >> bits % 8)
-
-
-@compile_inline
-def _add_pairs(sums: Words, address: int, bits: int, sign: int) -> None:
-    factor = np.int16(sign)
-    if bits in (16, 32):
-        for index in range(sums.size):
-            word = load_uint16(address, 2 * index) if bits == 16 else load_uint32(address, 4 * index)
-            sums[np.uint64(index)] += factor * word
-    else:
-        for pair in range(sums.size // 2):
-            low, high = _load_pair(address, pair, bits)
-            sums[np.uint64(2 * pair)] += factor * low
-            sums[np.uint64(2 * pair + 1)] += factor * high
-
-
 @compile_kernel
 def add_packed_words(sums: Words, packed: Bytes, bits: int, sign: Any) -> None:
-    # A constant width lets the loops vectorise.
-    address = get_address(packed)
-    if bits == 12:
-        _add_pairs(sums, address, 12, sign)
-    elif bits == 16:
-        _add_pairs(sums, address, 16, sign)
-    elif bits == 20:
-        _add_pairs(sums, address, 20, sign)
-    elif bits == 24:
-        _add_pairs(sums, address, 24, sign)
-    else:
-        _add_pairs(sums, address, 32, sign)
+    vector_stop = sums.size - sums.size % _LANE_COUNT
+    for index in range(0, vector_stop, _LANE_COUNT):
+        if bits == 12:
+            add_packed_lanes(sums, packed, index, sign, 12, _LANE_COUNT)
+        elif bits == 16:
+            add_packed_lanes(sums, packed, index, sign, 16, _LANE_COUNT)
+        elif bits == 20:
+            add_packed_lanes(sums, packed, index, sign, 20, _LANE_COUNT)
+        elif bits == 24:
+            add_packed_lanes(sums, packed, index, sign, 24, _LANE_COUNT)
+        else:
+            add_packed_lanes(sums, packed, index, sign, 32, _LANE_COUNT)
+    for index in range(vector_stop, sums.size):
+        first_byte, code = index * bits >> 3, np.int64(0)
+        for byte in range((bits + 7) // 8):
+            code |= np.int64(packed[first_byte + byte]) << 8 * byte
+        sums[index] += sign * (code >> (index * bits & 7) & (1 << bits) - 1)
 
 
 def add_words(sums: Words, packed: Buffer, bits: int, sign: int = 1) -> None:
-    """Add `sign` times the leading words of `packed` to `sums`, whose size is even."""
+    """Add `sign`, 1 or -1, times the leading words of `packed` to `sums`, whose size is even."""
     array = view_bytes(packed)
     if sums.size % 2 or sums.size * bits > 8 * array.size:
         raise ValueError(f"{array.size} packed bytes do not cover {sums.size} sums in pairs")

@@ -1,4 +1,4 @@
-"""The kernel of aggregation/proof/sketch.py, which adds one group of rows to a sketch."""
+"""The kernel of aggregation/proof/sketch.py. It adds one group of rows to a sketch."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -26,9 +26,9 @@ class KeystreamReader:
     for CTR, but GCM cannot seek. Its tag is never computed.
     """
 
-    def __init__(self, seed: bytes, offset: int = 0) -> None:
+    def __init__(self, seed: bytes) -> None:
         self._seed = seed
-        self._offset = offset
+        self._offset = 0
         self._encryptor: CipherContext | None = None
 
     def fill_array(self, output: NDArray[Any]) -> NDArray[Any]:
@@ -54,10 +54,15 @@ class KeystreamReader:
             self._offset, self._encryptor = offset, None
         self.fill_array(output)
 
+    def read_words(self, start: int, count: int, dtype: DTypeLike) -> NDArray[Any]:
+        """Return the words [start, start + count) of the stream."""
+        words = np.empty(count, dtype)
+        self.read_bytes(start * words.itemsize, words.view(np.uint8))
+        return words
+
 
 def generate_words(seed: bytes, start: int, count: int, dtype: DTypeLike) -> NDArray[Any]:
-    """Return the words [start, start + count) of the stream."""
-    return KeystreamReader(seed, start * np.dtype(dtype).itemsize).fill_array(np.empty(count, dtype))
+    return KeystreamReader(seed).read_words(start, count, dtype)
 
 
 def generate_normals(seed: bytes, start: int, count: int) -> NDArray[np.float64]:

@@ -14,7 +14,7 @@ from fedlap.aggregation.evaluation.evaluation_sets import (
 from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, SET_WORD_COUNT, encode_statistics
 from fedlap.aggregation.masking import masked_format as layout
 from fedlap.aggregation.masking.envelope import EnvelopeContent, seal_envelope
-from fedlap.aggregation.masking.keystream import derive_seed, generate_words
+from fedlap.aggregation.masking.keystream import KeystreamReader, derive_seed, generate_words
 from fedlap.aggregation.masking.norm_check import Prover
 from fedlap.aggregation.proof.norm_proof import NormLimitError
 from fedlap.aggregation.schemes.scheme import UpdateEncoder, UpdateMetadata
@@ -39,7 +39,7 @@ def _get_word_index(chunk_index: int) -> int:
 
 
 class MaskedEncoder(UpdateEncoder):
-    """Chunks are in upload order. Only encode_update guarantees the limit on the norm.
+    """Chunks are in upload order. Only encode_update keeps the norm's limit. Calls must not overlap.
 
     `header`, `prefix` and `suffix` are final only after commit_payload.
     """
@@ -67,9 +67,9 @@ class MaskedEncoder(UpdateEncoder):
         self._square_sum = 0
         self._descriptor_digest, self._credential = descriptor_digest, metadata.credential
         self.set_index = compute_set_index(masking, descriptor_digest, metadata.credential)
-        self._rounding_seed = derive_seed(secret, b"rounding")
+        self._rounding_stream = KeystreamReader(derive_seed(secret, b"rounding"))
         # The values' draws start at FIRST_VALUE_SUM.
-        uniforms = generate_words(self._rounding_seed, 0, FIELD_COUNT, "<u2") / 2**16
+        uniforms = self._rounding_stream.read_words(0, layout.FIRST_VALUE_SUM, "<u2")[:FIELD_COUNT] / 2**16
         self._start_mask(secret, encode_statistics(job, terms.round, metadata.statistics, uniforms.tolist()))
 
     def set_norm(self, norm: float) -> None:
@@ -89,7 +89,7 @@ class MaskedEncoder(UpdateEncoder):
     def encode_chunk(self, index: int, values: Floats) -> bytes:
         word_index, limit = _get_word_index(index), np.float32(self._masking.max_level)
         words = self._generate_masks(word_index, values.size)
-        draws = generate_words(self._rounding_seed, word_index, values.size, "<u2")
+        draws = self._rounding_stream.read_words(word_index, values.size, "<u2")
         self._square_sum += add_rounded_levels(
             words, view_read_only(values, np.float32), draws, np.float32(self.levels_per_unit), limit
         )
@@ -130,6 +130,7 @@ class MaskedEncoder(UpdateEncoder):
     def _start_mask(self, secret: bytes, statistics: Integers) -> None:
         """Mask the leading words. The key holders get only the mask's seed, which gives no other secret."""
         self._secret, self._mask_seed = secret, derive_seed(secret, b"mask")
+        self._mask_stream = KeystreamReader(self._mask_seed)
         levels, set_index = np.zeros(layout.FIRST_VALUE_SUM, np.int64), self.set_index
         salt = generate_words(derive_seed(secret, b"salt"), 0, SALT_SUMS.shape[1], "<u4")
         levels[SALT_SUMS[set_index]], levels[STATISTICS_SUMS[set_index]] = salt, statistics
@@ -148,4 +149,4 @@ class MaskedEncoder(UpdateEncoder):
             self.levels_per_unit *= _RETRY_SHRINKAGE
 
     def _generate_masks(self, word_index: int, count: int) -> Words:
-        return generate_words(self._mask_seed, word_index, count, get_word_dtype(self.header.ring_bits))
+        return self._mask_stream.read_words(word_index, count, get_word_dtype(self.header.ring_bits))

@@ -22,7 +22,7 @@ from fedlap.aggregation.masking.masked_format import (
 )
 from fedlap.aggregation.proof import norm_proof
 from fedlap.aggregation.proof.sketch import GROUP_WORD_COUNT, Sketch
-from fedlap.codec.kernels import Buffer, view_bytes
+from fedlap.codec.kernels import BytesLike
 from fedlap.codec.ring import Words, get_word_dtype, unpack_words
 from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.key_holder_messages import NormQuery, UploadHint
@@ -37,10 +37,10 @@ class _WordReader:
         self._bits = bits
         self._leading_bytes = b""
 
-    def feed(self, data: Buffer) -> None:
-        array, missing_bytes = view_bytes(data), FIRST_VALUE_SUM * self._bits // 8 - len(self._leading_bytes)
-        self._leading_bytes += array[:missing_bytes].tobytes()
-        self._sketch.feed(array[missing_bytes:])
+    def feed(self, data: BytesLike) -> None:
+        view, missing_bytes = memoryview(data), FIRST_VALUE_SUM * self._bits // 8 - len(self._leading_bytes)
+        self._leading_bytes += view[:missing_bytes]
+        self._sketch.feed(view[missing_bytes:])
 
     def get_leading_words(self) -> Words:
         return unpack_words(self._leading_bytes, FIRST_VALUE_SUM, self._bits)
@@ -62,7 +62,7 @@ class _MaskReader(_WordReader):
         buffer = np.empty(min(GROUP_WORD_COUNT, self._stop - self._start), self._dtype)
         while (start := self._start) < self._stop:
             words = self._keystream.fill_array(buffer[: self._stop - start if start else FIRST_VALUE_SUM])
-            self.feed(words.view(np.uint8))
+            self.feed(words.view(np.uint8).data)
             self._start += words.size
             yield start, words
 
@@ -83,7 +83,7 @@ class Prover:
             _MaskReader(header, prefix, mask_seed),
         )
 
-    def feed(self, packed_words: Buffer) -> None:
+    def feed(self, packed_words: BytesLike) -> None:
         self._words.feed(packed_words)
 
     def create_proof(self, proof_seed: bytes) -> bytes:
@@ -107,11 +107,11 @@ class UpdateSketcher:
         self._masking, self._sample_key = masking, sample_key
         self._prefix = self._proof = b""
 
-    def feed(self, data: Buffer) -> None:
-        array = view_bytes(data)
+    def feed(self, data: BytesLike) -> None:
+        view = memoryview(data)
         if self.hint is None:
             missing_bytes = PREFIX_SIZE_BYTES - len(self._prefix)
-            self._prefix, array = self._prefix + array[:missing_bytes].tobytes(), array[missing_bytes:]
+            self._prefix, view = self._prefix + view[:missing_bytes], view[missing_bytes:]
             if len(self._prefix) < PREFIX_SIZE_BYTES:
                 return
             self._header = header = MaskedHeader.parse(self._prefix)
@@ -119,10 +119,10 @@ class UpdateSketcher:
             self._missing_word_bytes = header.proof_offset - PREFIX_SIZE_BYTES
             seed = hmac.digest(self._sample_key, self._prefix, "sha256")[:SEED_SIZE_BYTES]
             self.hint = UploadHint(self._prefix, seed)
-        packed_words = array[: self._missing_word_bytes]
+        packed_words = view[: self._missing_word_bytes]
         self._words.feed(packed_words)
-        self._missing_word_bytes -= packed_words.size
-        self._proof += array[packed_words.size :].tobytes()
+        self._missing_word_bytes -= len(packed_words)
+        self._proof += view[len(packed_words) :]
 
     def create_query(self, update_digest: str) -> NormQuery:
         """Raise InvalidUpdateError for a malformed proof.
