@@ -54,6 +54,16 @@ async def test_abandoned_thread_makes_no_further_call(tmp_path, method_name):
     assert not any(calls)
 
 
+@pytest.mark.parametrize(("privacy_epsilon", "is_delayed"), [("inf", True), (8.0, False)])
+@use_virtual_clock
+async def test_only_a_job_without_noise_loads_after_an_abandoned_call(tmp_path, privacy_epsilon, is_delayed):
+    async with load_client(tmp_path, trainer := MeasuredTrainer()) as client:
+        fired, start_time = add_single_fault(trainer, "train_step", HANG_SECONDS), time.monotonic()
+        await client.train_round()
+    async with load_client(tmp_path, trainer, privacy_epsilon=privacy_epsilon):
+        assert fired and (time.monotonic() > start_time + HANG_SECONDS) == is_delayed
+
+
 @pytest.mark.parametrize("is_same_learner", [True, False])
 @use_virtual_clock
 async def test_round_beside_an_abandoned_call_has_no_result(tmp_path, is_same_learner):

@@ -43,6 +43,8 @@ class ModelClient:
     """The round that it trains or None for a load, and the end time."""
     pace: PaceReport | None = None
     declined_job_ids: tuple = ()
+    has_abandoned_call: bool = False
+    """A private job's step is deadlocked. It then delivers zeros to private jobs, and loads no other."""
 
 
 @dataclass
@@ -212,7 +214,8 @@ class ModelFleet:
         client = self.clients[key]
         number, end_time = client.call
         fault = client.job.faults.get(key)
-        if end_time > self.now and fault not in FAULTS and (number is None or end_time == math.inf):
+        is_cancellable = fault in FAULTS or client.has_abandoned_call
+        if end_time > self.now and not is_cancellable and (number is None or end_time == math.inf):
             return False
         client.job.lost_round_count += (number or 0) > len(client.job.commit_times) and end_time > self.now
         client.call = None
@@ -261,7 +264,9 @@ class ModelFleet:
             client.declined_job_ids += (job.job_id,)
         elif not client.is_loaded:
             seconds = job.download_seconds + job.client_load_seconds.get(key, job.load_seconds)
-            client.call = None, math.inf if fault in ("hung_load", "deadlocked_load") else self.now + seconds
+            is_hung = fault in ("hung_load", "deadlocked_load")
+            is_hung |= client.has_abandoned_call and job.affordable_count is None
+            client.call = None, math.inf if is_hung else self.now + seconds
         elif numbers := [
             item.number
             for item in job.scheduler.open_rounds
@@ -277,6 +282,7 @@ class ModelFleet:
         elif job.faults.get(key) in ("hung_step", "deadlocked_step") and job.affordable_count is None:
             client.call = number, math.inf
         else:
+            client.has_abandoned_call |= job.faults.get(key) == "deadlocked_step"
             # A client without a schedule has no pace until its first step ends.
             has_pace = job.trained_rounds[key] or seconds <= STEP_SECONDS or job.affordable_count is not None
             client.call, client.pace = (number, self.now + seconds), PaceReport(number, seconds)

@@ -35,6 +35,8 @@ logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
+_ABANDONED_CALL_POLL_SECONDS = 0.5
+
 
 def _interrupt_trainer(trainer: TrainerHandle) -> None:
     """An error is only logged, because it may depend on the running call."""
@@ -96,6 +98,10 @@ class TrainerLearner:
 
     async def load_model(self, job: JobDescriptor, block_digests: Sequence[str]) -> int:
         await self._end_schedule()
+        # Beside an abandoned call no round has a result, so the leader must not count on this client.
+        # A private job has to hide the wait, because a chat may be its cause.
+        while job.guarantee is None and self._blocks.trainer.has_abandoned_call:
+            await asyncio.sleep(_ABANDONED_CALL_POLL_SECONDS)
         self._job, self._has_ended_schedule = job, False
         if has_schedule(job):
             self._suspensions = SuspensionMonitor()
