@@ -172,9 +172,9 @@ def test_a_job_that_cannot_commit_gives_up_its_clients(cause, client_faults, ref
 
 def test_a_job_keeps_its_clients_through_an_outage_of_the_key_holders(withdrawals):
     async def run_schedule(cluster):
-        await start_competing_jobs(cluster)
+        await start_competing_jobs(cluster, **TIMEOUT)
         await cluster.kill_host(key_holder := cluster.list_hosts("key-holder")[0])
-        await asyncio.sleep(200)
+        await asyncio.sleep(100)
         key_holder.start_process()
         await cluster.wait_for_version(cluster.checker.get_announced_version() + 3, 90)
 
@@ -186,14 +186,14 @@ def test_a_job_keeps_its_clients_through_an_outage_of_the_key_holders(withdrawal
 def test_an_urgent_job_replaces_faulty_idle_clients_with_those_of_another_job(fault, client_faults):
     async def run_schedule(cluster):
         await cluster.start_servers()
-        await cluster.start_job(rounds=1000, priority=0.01, eligibility={"index": AttributeRange(max=3)})
+        await cluster.start_job(rounds=1000, priority=0.01, eligibility={"index": AttributeRange(max=4)})
         await cluster.start_clients()
         await cluster.wait_for_version(1)
         await cluster.start_concurrent_job(OTHER_ID, priority=100, min_updates=3, **TIMEOUT)
         await cluster.wait_for_version(3, 180, OTHER_ID)
 
-    client_faults |= {(index, OTHER_ID): fault for index in range(4, 8)}
-    run_checked_simulation(run_schedule, client_count=8)
+    client_faults |= {(index, OTHER_ID): fault for index in range(5, 9)}
+    run_checked_simulation(run_schedule, client_count=9)
 
 
 def test_an_urgent_job_with_one_working_client_leaves_a_healthy_job_its_minimum(client_faults):
@@ -206,7 +206,7 @@ def test_an_urgent_job_with_one_working_client_leaves_a_healthy_job_its_minimum(
         await cluster.start_concurrent_job(
             OTHER_ID, priority=100, min_updates=3, clients_per_round=3, **TIMEOUT
         )
-        await asyncio.sleep(300)
+        await asyncio.sleep(150)
         await cluster.wait_for_version(cluster.checker.get_announced_version(JOB_ID) + 2, 120)
 
     client_faults |= {(index, OTHER_ID): "deadlocked_round" for index in range(5)}

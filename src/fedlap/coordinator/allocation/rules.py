@@ -64,16 +64,19 @@ class Claim:
     @property
     def missing_count(self) -> int:
         """The clients that donors may release for the job. Only idle ones fill the rest of its cohort."""
-        target_count = max(self.cohort_size - self.margin_count, self.min_count)
+        target_count = self.min_count + self.margin_count if self.timeout_count else self.cohort_size
+        target_count = max(min(target_count, self.cohort_size - self.margin_count), self.min_count)
         return max(target_count - self.client_count, 0)
 
     def compute_rank(self, count: int) -> tuple[float, ...]:
         """Return the rank of the job's claim on its `count`-th client. The lowest rank is the strongest."""
         order = self.timeout_count, -self.priority, self.submitted_at
-        if self.state is not AllocationState.RUNNING:
+        has_minimum = count > self.min_count + self.margin_count
+        # After a timeout, a job claims only what one commit needs.
+        if self.state is not AllocationState.RUNNING or (self.timeout_count and has_minimum):
             return 4, *order
         # Jobs reach their minimum one after another, because equal shares could leave all below it.
-        if count <= self.min_count + self.margin_count:
+        if not has_minimum:
             return count > self.min_count, *order
         return 2 + (count > self.cohort_size), count / (self.cohort_size * self.priority), self.submitted_at
 
