@@ -23,6 +23,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [A job that diverges in its first round](divergence.md) |
 |  | [Paired evaluation replaces the detectors](paired-evaluation.md) |
 |  | [Concurrent jobs on the leader](concurrent-jobs.md) |
+|  | [Jobs release clients, and none takes them](allocator.md), and [the tests that changed](changed-tests/allocator.md) |
 |  | [Planning for the eligible clients](eligibility.md) |
 |  | [Evaluation jobs](evaluation-jobs.md) |
 | Learning | [Default learning rate, update limits and weighting](learning-rate.md) |

@@ -19,6 +19,8 @@ A failed check-in made a client ask every server, with a backoff from 0.1 s. Eac
 
 In `tests/aggregator/test_idle_clients.py` one aggregator with a demand of 5 a second gets at most 31 a second from 30,000 clients, and from 150,000.
 
+The reserve was [later raised](allocator.md#a-new-jobs-first-clients).
+
 ## What failed
 
 A schedule drops its backlog when few clients arrive, so that a vanished fleet delays nobody. The reserve's minimum wait looked like that:
