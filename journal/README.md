@@ -40,6 +40,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Four inputs that silently gave a wrong model](silent-inputs.md) |
 |  | [Where the time of real training goes](real-training-time.md) |
 | Privacy | [Secure aggregation: two parties, one upload](secure-aggregation.md) |
+|  | [One aggregation scheme](one-scheme.md), and [the servers' tests that changed](changed-tests/plain-jobs-servers.md) |
 |  | [Ring, stripes, noise and server rate](masking-parameters.md) |
 |  | [Which values a job trains](trained-values.md) |
 |  | [Correlated noise with one parameter](correlated-noise.md) |

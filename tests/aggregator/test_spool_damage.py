@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, PROOF_SIZE_BYTES
 from fedlap.aggregation.schemes.update_hash import UpdateHasher
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.aggregator.upload.checksums import read_verified_leaves, select_covering_leaves
@@ -66,9 +67,9 @@ def fail_reads(path, monkeypatch):
 
 
 DAMAGES = {
-    "weight": lambda path, _: flip_bit(path, 17),
+    "first_word": lambda path, _: flip_bit(path, PREFIX_SIZE_BYTES),
     "value": lambda path, _: flip_bit(path, 150_000),
-    "last_byte": lambda path, _: flip_bit(path, path.stat().st_size - 1),
+    "last_word": lambda path, _: flip_bit(path, path.stat().st_size - PROOF_SIZE_BYTES - 1),
     "lost_write": lambda path, _: Path(path).write_bytes(bytes(path.stat().st_size)),
     "read_error": fail_reads,
 }

@@ -26,7 +26,10 @@ async def test_sum_depends_only_on_the_selection(leader, tmp_path):
     payloads = {}
     for seed in range(2 * FOLD_BATCH_SIZE):
         payload = leader.encode_update(
-            "client", 1, np.zeros(parameter_count, np.float32), width=generator.choice(leader.scheme.widths)
+            "client",
+            1,
+            np.zeros(parameter_count, np.float32),
+            width=generator.choice(leader.scheme.widths[:2]),
         )
         validator = leader.scheme.create_validator(
             UpdateTerms(round=1, base_digest=leader.get_base_digest(1)), len(payload)
@@ -40,7 +43,7 @@ async def test_sum_depends_only_on_the_selection(leader, tmp_path):
     for step in range(600):
         upload, segment = generator.choice(live_uploads), generator.choice(segments)
         offset = upload.received_bytes
-        upload.write(offset, memoryview(payloads[upload])[offset : offset + generator.randrange(250_000)])
+        upload.write(offset, memoryview(payloads[upload])[offset : offset + generator.randrange(200_000)])
         if step % 100 == 99 and upload.contribution is None:
             upload.is_discarded = True
             live_uploads.remove(upload)

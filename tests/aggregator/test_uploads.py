@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import dataclasses
 import errno
 import os
 from unittest import mock
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 
 from fedlap import failpoints
+from fedlap.aggregation.masking.masked_format import FULL_TIME_SHARE, MaskedHeader
 from fedlap.aggregation.schemes.scheme import UpdateTerms
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.upload.accumulator import Segment
@@ -130,6 +132,30 @@ async def test_failure_case_14_huge_update_leaves_the_sum_unchanged(leader):
     assert reply.status == "invalid" and reply.reason == "values"
     assert (await leader.get_status(leader.urls[0])).rounds[0].refusal_counts == {"values": 1}
     await assert_round_counts(leader, [valid])
+
+
+def replace_header(payload, **fields):
+    header = dataclasses.replace(MaskedHeader.parse(payload), **fields).encode()
+    return header + payload[len(header) :]
+
+
+async def test_failure_case_15_weight_outside_the_cap_is_refused(leader):
+    """Every update has weight 1. The header's other factors must be within their limits."""
+    for index, fields in enumerate(
+        [{"time_share": 0}, {"time_share": FULL_TIME_SHARE + 1}, {"norm_factor": 2**17}]
+    ):
+        reply = await leader.send_upload(
+            f"client-{index}", 1, replace_header(leader.create_payload(1, 0), **fields)
+        )
+        assert (reply.status, reply.reason) == ("invalid", "weight")
+    assert (await leader.freeze_round(1)).contributions == []
+
+
+@pytest.mark.parametrize("round_number", [1, 2])
+async def test_update_with_round_0_in_its_header_is_invalid(leader, round_number):
+    payload = replace_header(leader.create_payload(round_number, 0), round=0)
+    reply = await leader.send_upload("client", round_number, payload)
+    assert (reply.status, reply.reason) == ("invalid", "base")
 
 
 async def test_wrong_base_size_digest_and_format_are_named(leader):
