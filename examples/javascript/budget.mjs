@@ -1,6 +1,6 @@
 // The privacy budget and its durable ledger (docs/formats.md, "Budget").
 
-import { FULL_NORM_FACTOR } from "./masked.mjs";
+import { FULL_NORM_FACTOR } from "./limits.mjs";
 import { readRecord, writeRecord } from "./record.mjs";
 
 const DELTA = 1e-6;

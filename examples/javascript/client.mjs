@@ -8,7 +8,7 @@ import { Budget, Ledger } from "./budget.mjs";
 import { computeDigest, ManifestChain } from "./chain.mjs";
 import { CredentialStatus } from "./credential.mjs";
 import { decodeBlock } from "./floats.mjs";
-import { encodeMaskedUpdate } from "./masked.mjs";
+import { encodeMaskedUpdate, FORMAT_VERSION } from "./masked.mjs";
 import { Model } from "./model.mjs";
 import { findPolicyViolation, getTotalEpsilon } from "./policy.mjs";
 import { readRecord, writeRecord } from "./record.mjs";
@@ -225,8 +225,7 @@ export class Client extends EventEmitter {
     return {
       // The aggregator defers the refusal while a round that the client has paid for is open.
       ...(message && { is_available: false, refusal: { reason: "policy", message } }),
-      format_version: 5,
-      max_job_format: 6,
+      format_version: FORMAT_VERSION,
       attributes: { release: RELEASE },
       job_id: job?.id,
       manifest_version: job?.chain.latestVersion,

@@ -3,14 +3,14 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 
 export const PREFIX_BYTES = 856;
-export const TAG_TABLE_BYTES = 4096;
+export const PROOF_BYTES = 6912;
 const LEAF_BYTES = 2 ** 17;
 
 const computeRoot = (leaves) => Buffer.from(blake3(Buffer.concat(leaves.map((leaf) => leaf.checksum)))).toString("hex");
 
 /** Return the `digest` and the `commitment` of the Buffer `payload`. */
 export function hashUpdate(payload) {
-  const [leaves, wordsStop] = [[], payload.length - TAG_TABLE_BYTES];
+  const [leaves, wordsStop] = [[], payload.length - PROOF_BYTES];
   for (let start = 0, stop; start < payload.length; start = stop) {
     const boundaries = [PREFIX_BYTES, wordsStop, start - (start % LEAF_BYTES) + LEAF_BYTES, payload.length];
     stop = Math.min(...boundaries.filter((offset) => offset > start));

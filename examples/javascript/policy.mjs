@@ -4,7 +4,9 @@
 import { verify } from "node:crypto";
 
 import { importPublicKey } from "./envelope.mjs";
-import { listTrainedIndices } from "./stripes.mjs";
+import { hasSafeLimits } from "./limits.mjs";
+import { FORMAT_VERSION } from "./masked.mjs";
+import { countStripeValues } from "./stripes.mjs";
 
 const DEFAULT_EPSILON = 8;
 
@@ -42,7 +44,9 @@ export function findPolicyViolation(descriptor, privacy) {
   const { job_id: jobId, masking } = descriptor;
   if (!privacy) return "the profile has no [privacy] table";
   if (privacy.error) return "the profile's [privacy] table cannot be read";
-  if (![5, 6].includes(descriptor.format_version)) return `the job has format ${descriptor.format_version}, which no longer runs`;
+  if (descriptor.format_version !== FORMAT_VERSION) return `the job has format ${descriptor.format_version}, not ${FORMAT_VERSION}`;
+  const capability = Object.keys(descriptor.spec.eligibility ?? {}).find((name) => name.startsWith("fedlap_"));
+  if (capability) return `this client lacks the capability ${capability}`;
   if (descriptor.comparison) return "this client does not take part in evaluation jobs";
   if (descriptor.spec.periods?.length) return "the job names periods, and this client does not date its data";
   if (privacy.budget_period !== undefined) return "the policy has a budget period, and this client does not date its data";
@@ -64,21 +68,23 @@ export function findPolicyViolation(descriptor, privacy) {
   return findMechanismViolation(descriptor);
 }
 
-/** Check what the accounting and the key holders' sampler assume. */
+/** Check what the accounting, the norm proof and the key holders' sampler assume. */
 function findMechanismViolation({ spec, layout, schedule, masking }) {
   const blockCount = layout.blocks.length;
   const isCyclic = (block, index) => block in layout.blocks && schedule.indexOf(block) === index % blockCount;
   if (schedule.length !== spec.rounds || !schedule.every(isCyclic)) {
     return "the job's schedule does not repeat one order of the blocks";
   }
-  if (!(masking.max_level <= 8 * masking.clip_level)) return "the job's max_level exceeds 8 x clip_level";
+  const parameterCount = Math.max(...layout.blocks.map((block) => block.parameter_count));
+  if (!hasSafeLimits(masking, { parameterCount, stripeCount: masking.max_stripes })) {
+    return "the job's clip_level, max_level and ring_bits do not fit the norm proof";
+  }
   if (!masking.guarantee) {
     const minCohortSize = (masking.evaluation_set_count ?? 1) * masking.min_sum_size;
     return spec.clients_per_round >= minCohortSize ? null : `without noise, clients_per_round must be at least ${minCohortSize}`;
   }
   const { noise_correlation: correlation = 0, statistics_share: share = 0.5 } = masking.guarantee;
-  const parameterCount = Math.max(...layout.blocks.map((block) => block.parameter_count));
-  const valueCount = listTrainedIndices(0, parameterCount, masking.max_stripes).length;
+  const { valueCount } = countStripeValues(parameterCount, masking.max_stripes);
   const valueVariance = (masking.clip_level ** 2 * valueCount * (1 + correlation ** 2)) / (1 - correlation ** 2);
   const variance = Math.max(valueVariance / (1 - share), (112 * Math.floor(masking.max_level / 8) ** 2) / share);
   const deviation = masking.noise_multiplier * Math.sqrt(variance);

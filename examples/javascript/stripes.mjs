@@ -14,6 +14,17 @@ export function listTrainedIndices(start, stop, stripeCount) {
   return indices.filter((index) => computeStripe(index) < stripeCount);
 }
 
+/** Return the values of a block's leading `stripeCount` stripes, and their words, which include the padding. */
+export function countStripeValues(parameterCount, stripeCount) {
+  let [valueCount, wordCount] = [0, 0];
+  for (let start = 0; start < parameterCount; start += RUN_VALUES) {
+    if (computeStripe(start) >= stripeCount) continue;
+    valueCount += Math.min(parameterCount - start, RUN_VALUES);
+    wordCount += RUN_VALUES;
+  }
+  return { valueCount, wordCount };
+}
+
 /** Return the leading `stripeCount` stripes of the block's `values` in upload order, with the padding. */
 export function arrangeForUpload(values, stripeCount) {
   const indices = listTrainedIndices(0, Math.ceil(values.length / RUN_VALUES) * RUN_VALUES, stripeCount);

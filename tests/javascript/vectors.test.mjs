@@ -8,21 +8,23 @@ import { join } from "node:path";
 import test from "node:test";
 
 import { Budget, computeMaxCost, Ledger } from "../../examples/javascript/budget.mjs";
-import { computeWorstRms } from "../../examples/javascript/candidates.mjs";
 import { computeDigest, ManifestChain } from "../../examples/javascript/chain.mjs";
 import { sealEnvelope } from "../../examples/javascript/envelope.mjs";
 import { decodeFloat } from "../../examples/javascript/floats.mjs";
 import { computeSetIndex, encodeStatistics } from "../../examples/javascript/statistics.mjs";
 import { hashUpdate } from "../../examples/javascript/hash.mjs";
-import { computeBlinding, computeRmsLimits, encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
+import { computeLimits, hasSafeLimits } from "../../examples/javascript/limits.mjs";
+import { encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
+import { createProof, narrowLimits } from "../../examples/javascript/proof.mjs";
 import { arrangeForUpload } from "../../examples/javascript/stripes.mjs";
 
 const readVectors = (name) =>
   JSON.parse(readFileSync(new URL(`../../docs/vectors/${name}.json`, import.meta.url)));
 const parseHex = (text) => Buffer.from(text, "hex");
-const formatNumbers = (numbers, digits = 6) => numbers.map((number) => number.toFixed(digits));
+const toCamelCase = (name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+const convertKeys = (fields) => Object.fromEntries(Object.entries(fields).map(([key, value]) => [toCamelCase(key), value]));
 
 test("16-bit floats", () => {
   const decodeAll = (dtype, patterns) => patterns.map((bits) => decodeFloat(bits, dtype));
@@ -31,7 +33,7 @@ test("16-bit floats", () => {
 });
 
 test("tree hash", () => {
-  for (const { size_bytes: length, ...expected } of readVectors("update").hashes)
+  for (const { size_bytes: length, ...expected } of readVectors("masked").hashes)
     assert.deepEqual(hashUpdate(Buffer.from(Uint8Array.from({ length }, (_, index) => index % 251))), expected);
 });
 
@@ -52,35 +54,45 @@ test("statistics words", () => {
 
 for (const vector of masked.updates) {
   test(`masked update: ${vector.name}`, () => {
-    const toCamelCase = (name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-    const fields = Object.fromEntries(Object.entries(vector.header).map(([key, value]) => [toCamelCase(key), value]));
-    const levels = Array.from({ length: fields.parameterCount }, (_, index) => ((7 * index) % 11) - 5);
+    const fields = convertKeys(vector.header);
+    const levels = Array.from({ length: fields.parameterCount }, (_, index) => (((7 * index) % 11) - 5) * vector.level_factor);
     const words = {
-      blinding: Array.from({ length: 32 }, (_, index) => 30 * index - 1000),
       setIndex: vector.set_index,
       salt: Array.from({ length: 8 }, (_, index) => 500 * index - 2000),
       statistics: encodeVector(vector),
       levels: arrangeForUpload(levels, fields.stripeCount),
     };
-    const { header, body, setDigest, sums } = encodeWords(fields, words, parseHex(vector.content.mask_seed), "commitment" in fields);
-    assert.equal(setDigest, vector.content.set_digest);
-    if (vector.worst_rms) assert.deepEqual(formatNumbers(computeWorstRms(sums)), formatNumbers(vector.worst_rms));
-    else assert.equal(sums, undefined);
+    const encoded = encodeWords(fields, words, parseHex(vector.content.mask_seed));
+    const { header, packed, setDigest } = encoded;
+    assert.deepEqual([setDigest, computeDigest(packed)], [vector.content.set_digest, vector.results.words_sha256]);
     const key = Buffer.concat([parseHex("302e020100300506032b656e04220420"), parseHex(vector.ephemeral_private_key)]);
     const envelope = sealEnvelope(
       vector.content,
       { publicKey: masked.envelope_key.public_key, descriptorDigest: masked.descriptor_digest, header },
       createPrivateKey({ key, format: "der", type: "pkcs8" }),
     );
-    assert.equal(Buffer.concat([header, envelope, body]).toString("hex"), vector.payload);
+    const prefix = Buffer.concat([header, envelope]);
+    assert.equal(prefix.toString("hex"), vector.prefix);
+    const limits = computeLimits({ ...vector, guarantee: vector.has_guarantee }, fields);
+    const proof = createProof(encoded, fields.ringBits, limits, prefix, parseHex(vector.proof_seed));
+    assert.equal(computeDigest(proof), vector.results.proof_sha256);
+    assert.equal(hashUpdate(Buffer.concat([prefix, packed, proof])).digest, vector.results.digest);
+    if (fields.ringBits === 32) return; // Its limit has a margin for the narrowing.
+    const lowLimits = { ...limits, sketchLimit: 0n };
+    assert.equal(createProof(encoded, fields.ringBits, lowLimits, prefix, parseHex(vector.proof_seed)), null);
   });
 }
 
-test("blinding and limits of the range check", () => {
-  const normals = Array.from({ length: 32 }, (_, index) => (((7 * index) % 11) - 5) / 3);
-  for (const vector of masked.range_checks) {
-    assert.deepEqual(computeBlinding(vector, normals).map((word) => word + 0), vector.blinding);
-    assert.deepEqual(formatNumbers(computeRmsLimits(vector), 3), formatNumbers(vector.limits, 3));
+test("limits", () => {
+  for (const { results, ...vector } of masked.limits) {
+    const [masking, fields] = [{ ...vector, guarantee: vector.has_guarantee }, convertKeys(vector)];
+    const limits = computeLimits(masking, fields);
+    assert.deepEqual(results, {
+      max_norm: Number(limits.maxNorm),
+      bucket_deviation: Number(limits.deviation),
+      circuit_limits: narrowLimits(limits, vector.ring_bits).map(Number),
+      is_accepted: hasSafeLimits(masking, fields),
+    });
   }
 });
 
@@ -102,7 +114,6 @@ test("under a guarantee a small update is scaled up to the norm, and zeros stay 
 
 const privacyVectors = readVectors("privacy");
 for (const { name, policy, changes, is_accepted: isAccepted } of privacyVectors.policy_checks) {
-  if (policy.allow_plain_updates) continue;
   test(`policy: ${name}`, () => {
     const descriptor = structuredClone(privacyVectors.descriptor);
     for (const [path, value] of Object.entries(changes)) {
