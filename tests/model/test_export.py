@@ -8,13 +8,13 @@ import torch
 from safetensors.torch import load_file, save_file
 
 from fedlap import operations
+from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.history import SNAPSHOT_INTERVAL, list_version_blobs, rebuild_revision
 from fedlap.model.importer import import_checkpoint
 from fedlap.model.provenance import HISTORY_DIRECTORY_NAME, PROVENANCE_FILE_NAME, verify_export
 from fedlap.protocol.encoding import compute_chunks_digest
 from fedlap.protocol.errors import ConflictError, IntegrityError, NotFoundError
-from fedlap.protocol.privacy import PLAIN_PRIVACY
 from tests.support.checkpoints import create_checkpoint
 from tests.support.imported_job import ImportedJob
 from tests.support.syncs import record_synced_inodes
@@ -185,8 +185,9 @@ def test_verification_names_a_missing_file(job, tmp_path):
 
 
 def test_verification_detects_an_edited_privacy_statement(job, tmp_path):
-    directory = job.export_version(1, tmp_path / "export", privacy=PLAIN_PRIVACY)
-    assert operations.verify_export(directory).privacy == PLAIN_PRIVACY
+    statement = describe_privacy(job.descriptor)
+    directory = job.export_version(1, tmp_path / "export", privacy=statement)
+    assert operations.verify_export(directory).privacy == statement
 
     provenance = json.loads((directory / PROVENANCE_FILE_NAME).read_text())
     provenance["privacy"] = "Differential privacy per client: epsilon 1, delta 1e-06."
