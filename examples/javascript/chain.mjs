@@ -11,8 +11,6 @@ export class ManifestChain {
   constructor(descriptorBytes) {
     this.descriptorDigest = computeDigest(descriptorBytes);
     this.descriptor = JSON.parse(descriptorBytes);
-    const formatVersion = this.descriptor.format_version ?? 1;
-    if (![1, 2, 3, 4, 5, 6].includes(formatVersion)) throw new Error(`unknown descriptor format_version ${formatVersion}`);
   }
 
   get latestVersion() {

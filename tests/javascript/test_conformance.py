@@ -13,7 +13,7 @@ import openapi_spec_validator
 import pytest
 
 from fedlap.operations.cluster.provisioning import create_access_profile
-from fedlap.protocol.job import JobSpec
+from fedlap.protocol.job import FORMAT_VERSION, JobSpec
 from fedlap.transport.http_client import create_client_context
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
 from tests.javascript.openapi import DOCUMENT, Exchange, validate_request, validate_response, validate_schema
@@ -62,12 +62,16 @@ async def test_documents_and_errors_of_real_servers_conform(tmp_path):
 
         async def send_check_in(fields, **options):
             return await send_request(
-                "POST", aggregator_url, "/v1/check-in", json={"format_version": 5} | fields, **options
+                "POST",
+                aggregator_url,
+                "/v1/check-in",
+                json={"format_version": FORMAT_VERSION} | fields,
+                **options,
             )
 
         async def get_redirect():
             status, body = await send_request(
-                "POST", profile.coordinator_urls[0], "/v1/check-in", json={"format_version": 5}
+                "POST", profile.coordinator_urls[0], "/v1/check-in", json={"format_version": FORMAT_VERSION}
             )
             return status == 503 and json.loads(body).get("leader_url")
 
