@@ -37,7 +37,7 @@ export function roundToLevels(values, maxNorm, { scale, max_level: maxLevel, cli
 }
 
 function encodeHeader(fields, commitment) {
-  const { ringBits, stripeCount, parameterCount, timeShare, round, baseDigest, normFactor = FULL_NORM_FACTOR } = fields;
+  const { ringBits, stripeCount, parameterCount, timeShare, round, baseDigest, normFactor } = fields;
   const header = Buffer.alloc(HEADER_BYTES);
   header.write("FLUP");
   header.set([FORMAT_VERSION, ringBits], 4);
@@ -88,7 +88,8 @@ export function encodeWords(fields, { setIndex, salt, statistics, levels }, mask
 /** Encode the whole block's Float32Array `delta` under the mask of a new random `secret`. `fields` are the header's, and the statistics. */
 export function encodeMaskedUpdate(delta, fields, { descriptor, descriptorDigest }, credential, secret) {
   const { masking } = descriptor;
-  fields = { normFactor: FULL_NORM_FACTOR, ...fields, ringBits: masking.ring_bits, parameterCount: delta.length };
+  const { normFactor = FULL_NORM_FACTOR } = fields;
+  fields = { ...fields, normFactor, ringBits: masking.ring_bits, parameterCount: delta.length };
   const limits = computeLimits(masking, fields);
   const setIndex = computeSetIndex(masking, descriptorDigest, credential);
 
@@ -104,7 +105,7 @@ export function encodeMaskedUpdate(delta, fields, { descriptor, descriptorDigest
     return proof && Buffer.concat([prefix, words.packed, proof]);
   }
 
-  const clipLevel = (masking.clip_level * fields.normFactor) / FULL_NORM_FACTOR;
+  const clipLevel = (masking.clip_level * normFactor) / FULL_NORM_FACTOR;
   const values = arrangeForUpload(delta, fields.stripeCount);
   const levels = roundToLevels(values, Number(limits.maxNorm), { ...masking, clip_level: clipLevel });
   const statistics = encodeStatistics(fields.statistics ?? {}, masking, drawUniforms(FIELD_COUNT));
