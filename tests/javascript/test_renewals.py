@@ -120,9 +120,9 @@ async def test_client_without_its_ledger_exits_when_the_key_holders_refuse_its_b
 async def test_client_reports_a_refused_credential_until_it_is_replaced(tmp_path, monkeypatch):
     flags, record_reports = [], Invitations.record_reports
 
-    def track_reports(invitations, reports, now):
+    def track_reports(invitations, reports, now, **options):
         flags.extend(item.check_in.is_credential_refused for item in reports if item.client_id == "first")
-        return record_reports(invitations, reports, now)
+        return record_reports(invitations, reports, now, **options)
 
     monkeypatch.setattr(Invitations, "record_reports", track_reports)
     profile_path = tmp_path / "first.toml"
