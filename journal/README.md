@@ -150,6 +150,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [A million emulated phones on one machine](million-phones.md) |
 |  | [The target at its real size](million-real-scale.md) |
 |  | [The target's runs](target-runs.md) |
+|  | [The target on default settings](target-on-defaults.md) |
 |  | [Where the main job's time goes](where-the-time-goes.md) |
 |  | [Release 0.5.0 beside 0.4.0, the baseline and Flower](comparison-with-earlier-releases.md) |
 |  | [Comparing with Flower](flower-baseline.md) |

@@ -36,3 +36,13 @@ def test_idle_cores_outside_the_affinity_mask_do_not_count(monkeypatch, variable
     monkeypatch.setattr("torch.set_num_threads", (counts := []).append)
     threads.limit_threads_to_idle_cores()
     assert counts == expected_counts
+
+
+def test_threads_are_counted_without_an_affinity_mask(tmp_path, monkeypatch):
+    monkeypatch.delattr("os.sched_getaffinity")
+    monkeypatch.setattr("os.cpu_count", lambda: 3)
+    monkeypatch.setenv("OMP_NUM_THREADS", "")
+    monkeypatch.setattr("psutil.cpu_percent", lambda *_, percpu: [0, 100, 100])
+    monkeypatch.setattr("torch.set_num_threads", (counts := []).append)
+    threads.limit_threads_to_idle_cores()
+    assert (count_usable_cpus(tmp_path), counts) == (3, [1])

@@ -1,9 +1,9 @@
 """A real fine-tuning job that fits two to four cores and about three minutes."""
 
-import os
 from pathlib import Path
 
 from fedlap.protocol.errors import FedlapError
+from fedlap.runtime.cpus import count_usable_cpus
 from fedlap.simulation.demo.chats import write_demo_chats
 from fedlap.simulation.network.namespaces import is_isolation_permitted
 from fedlap.simulation.progress import ProgressCallback
@@ -19,7 +19,7 @@ _MAX_CLIENT_COUNT = 4
 
 def create_demo_scenario(model: str, rounds: int, output_directory: Path) -> Scenario:
     """Fit the cluster and the fleet to this machine: one core per client, and one for the servers."""
-    client_count = min(max(len(os.sched_getaffinity(0)) - 1, 2), _MAX_CLIENT_COUNT)
+    client_count = min(max(count_usable_cpus() - 1, 2), _MAX_CLIENT_COUNT)
     data_directory = output_directory.absolute() / "demo-chats"
     return Scenario(
         rounds=rounds,

@@ -8,7 +8,7 @@ import os
 import psutil
 import torch
 
-from fedlap.runtime.cpus import count_usable_cpus
+from fedlap.runtime.cpus import count_usable_cpus, list_permitted_cpus
 
 _DEFAULT_THREAD_COUNT = torch.get_num_threads()
 # One chat is too small for more threads.
@@ -31,7 +31,7 @@ def set_thread_count(thread_count: int | None) -> None:
 
 
 def limit_threads_to_idle_cores() -> None:
-    permitted_cpus = os.sched_getaffinity(0)
+    permitted_cpus = list_permitted_cpus()
     idle_count = sum(
         1 - percent / 100
         for cpu, percent in enumerate(psutil.cpu_percent(_SAMPLE_SECONDS, percpu=True))
