@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Container, Iterable, Sequence
 
 import msgspec
-from msgspec.structs import replace
 
 from fedlap.aggregation.masking.masked_format import MaskedHeader
 from fedlap.key_holder.mask_sums import Mask
@@ -18,7 +17,7 @@ from fedlap.protocol.manifest import Contribution
 MAX_ENVELOPES_PER_CREDENTIAL = 32
 
 
-class CheckedEnvelope(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+class CheckedEnvelope(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     envelope_digest: str
     update_digest: str
     verdict: Verdict
@@ -97,12 +96,10 @@ class RoundLedger:
             if envelope is None or envelope.verdict != "accepted":
                 raise ConflictError(f"the key holders have not accepted update {item.digest}")
             header = envelope.header
-            if item != replace(
-                item,
-                digest=envelope.update_digest,
-                stripe_count=header.stripe_count,
-                norm_factor=header.norm_factor,
-                step_count=header.count_allowed_steps(self._descriptor),
+            terms = (header.stripe_count, header.norm_factor, header.count_allowed_steps(self._descriptor))
+            if (item.digest, item.stripe_count, item.norm_factor, item.step_count) != (
+                envelope.update_digest,
+                *terms,
             ):
                 raise ConflictError(f"update {item.digest} differs from its envelope")
             envelopes.append(envelope)

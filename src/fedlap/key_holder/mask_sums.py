@@ -1,8 +1,8 @@
 """One worker's part of the sum of a round's terms: its masks, and its negated noise."""
 
 from collections.abc import Iterable, Mapping, Set
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fedlap.aggregation.evaluation.evaluation_sets import list_withheld_sums
@@ -19,7 +19,11 @@ _CHUNK_SIZE = 2**16
 _MASKS_PER_PASS = 64
 
 
-class Mask(NamedTuple):
+class _Term(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Mask(_Term, frozen=True):
     seed: bytes
     sum_count: int
     envelope_digest: str
@@ -27,12 +31,21 @@ class Mask(NamedTuple):
     set_index: int = 0
 
 
-class NoiseSegment(NamedTuple):
+class NoiseSegment(_Term, frozen=True):
     start: int
     stop: int
 
 
 Term = Mask | NoiseSegment
+
+
+def encode_terms(terms: list[Term]) -> bytes:
+    """For a worker. Pickling a large cohort's masks would block the event loop."""
+    return msgspec.msgpack.encode(terms)
+
+
+def decode_terms(data: bytes) -> frozenset[Term]:
+    return msgspec.msgpack.decode(data, type=frozenset[Term])
 
 
 def list_noise_segments(sum_count: int) -> list[NoiseSegment]:

@@ -9,7 +9,14 @@ import numpy as np
 
 from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, count_summed_words
 from fedlap.codec.ring import Words, get_word_dtype
-from fedlap.key_holder.mask_sums import Mask, NoiseSegment, Term, finish_sums, list_noise_segments
+from fedlap.key_holder.mask_sums import (
+    Mask,
+    NoiseSegment,
+    Term,
+    encode_terms,
+    finish_sums,
+    list_noise_segments,
+)
 from fedlap.key_holder.workers.pool import WorkerPool
 from fedlap.key_holder.workers.queue import Lane, TaskKind
 from fedlap.key_holder.workers.tasks import RoundSettings, RoundTasks
@@ -85,7 +92,7 @@ class RoundSum:
             self._pool.queue.remove_task(self._lane, term)
 
     async def add_terms(self, worker: Worker, terms: list[Term], cost: float) -> None:
-        await worker.run_task(self._settings, cost, RoundTasks.add_terms, terms)
+        await worker.run_task(self._settings, cost, RoundTasks.add_terms, encode_terms(terms))
         for term in terms:
             self.record_holder(term, worker)
 
@@ -105,7 +112,9 @@ class RoundSum:
             await self._wait_for_workers(waits_for_terms=False)
             method, arguments = RoundTasks.compute_sums, (0, FIRST_STATISTICS_SUM)
             return [
-                worker.run_task(self._settings, _COST_PER_TERM * len(share), method, share, *arguments)
+                worker.run_task(
+                    self._settings, _COST_PER_TERM * len(share), method, encode_terms(share), *arguments
+                )
                 for worker, share in self._split_terms(masks).items()
             ]
 
@@ -145,7 +154,7 @@ class RoundSum:
         shares = self._split_terms(terms)
         costs = {worker: sum(map(_estimate_cost, share)) for worker, share in shares.items()}
         calls = [
-            worker.run_task(self._settings, costs[worker], RoundTasks.select_terms, share)
+            worker.run_task(self._settings, costs[worker], RoundTasks.select_terms, encode_terms(share))
             for worker, share in shares.items()
         ]
         await asyncio.gather(*calls)

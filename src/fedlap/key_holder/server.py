@@ -56,7 +56,8 @@ from fedlap.security.signed_revocations import verify_chunk
 from fedlap.security.signing_keys import encode_raw_public_key, load_signing_key
 from fedlap.transport.server import create_response, get_identity, parse_index, read_message
 
-_MAX_REQUEST_SIZE_BYTES = 32 * 2**20
+# A release has up to 340 bytes per update.
+_MAX_REQUEST_SIZE_BYTES = 64 * 2**20
 _MAX_LOAD_RETRY_SECONDS = 10.0
 # Equally starved key holders must not replace each other after every few rounds.
 _MIN_HANDOVER_INTERVAL_SECONDS = 3600.0

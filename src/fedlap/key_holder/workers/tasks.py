@@ -10,7 +10,7 @@ from fedlap.aggregation.masking.envelope import load_private_key, open_envelope
 from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.masking.norm_check import MaskSketcher, NormVerifier
 from fedlap.codec.ring import Words
-from fedlap.key_holder.mask_sums import Mask, NoiseSegment, PartialSum, Term
+from fedlap.key_holder.mask_sums import Mask, NoiseSegment, PartialSum, Term, decode_terms
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import InvalidInputError, UnauthenticatedError
 from fedlap.protocol.job import JobDescriptor
@@ -63,14 +63,14 @@ class RoundTasks:
         """None stands for an invalid envelope."""
         return list(map(self._open_envelope, hints))
 
-    def add_terms(self, terms: Iterable[Term]) -> None:
-        self._sum.add_terms(frozenset(terms))
+    def add_terms(self, encoded_terms: bytes) -> None:
+        self._sum.add_terms(decode_terms(encoded_terms))
 
-    def compute_sums(self, terms: Iterable[Term], start: int, stop: int) -> Words:
-        return self._sum.compute_sums(frozenset(terms), start, stop)
+    def compute_sums(self, encoded_terms: bytes, start: int, stop: int) -> Words:
+        return self._sum.compute_sums(decode_terms(encoded_terms), start, stop)
 
-    def select_terms(self, terms: Iterable[Term]) -> None:
-        self._selected_terms = frozenset(terms)
+    def select_terms(self, encoded_terms: bytes) -> None:
+        self._selected_terms = decode_terms(encoded_terms)
         self._sum.set_terms(self._selected_terms)
 
     def read_selected_sums(self, start: int, stop: int, has_masks: bool) -> Words:
