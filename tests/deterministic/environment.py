@@ -90,6 +90,7 @@ def replace_environment(network, seed):
         "os.fdatasync": count_fsync,
         "os.replace": replace_with_virtual_mtime,
         "fedlap.transport.tls.transfers.FileTransmission.total_sent_bytes": 0,
+        "fedlap.key_holder.workers.pool._MAX_PROCESS_COUNT": 0,
         "gc.freeze": lambda: None,
         "gc.set_threshold": lambda *thresholds: None,
         "aiohttp.TCPConnector": network.create_connector,

@@ -29,7 +29,7 @@ _MIN_RETRY_SECONDS = 0.25
 _MAX_SURPLUS_COUNT = 8 * MAX_QUERIES_PER_REQUEST
 # Seconds of one core.
 _COST_PER_ENVELOPE = 1e-3
-_COST_PER_WORD = 1.2e-9
+_COST_PER_WORD = 1.3e-9
 
 _Envelope = UploadHint | NormQuery
 

@@ -1,5 +1,6 @@
 """One worker's part of the sum of a round's terms: its masks, and its negated noise."""
 
+import itertools
 from collections.abc import Iterable, Mapping, Set
 
 import msgspec
@@ -89,11 +90,13 @@ class PartialSum:
         self._sums = np.full(cached_count, 0, get_word_dtype(job.get_masking().ring_bits))
         self._terms: set[Term] = set()
 
-    def add_expansion(self, mask: Mask, chunks: Iterable[tuple[int, Words]]) -> None:
-        """Add `mask` from its `chunks`, each with its first sum, which another computation is generating."""
-        if mask not in self._terms:
-            self._terms.add(mask)
-            for start, words in chunks:
+    def add_expansions(self, expansions: Mapping[Mask, Iterable[tuple[int, Words]]]) -> None:
+        """Add masks that another computation generates in chunks, each with the index of its first sum."""
+        new_chunks = [chunks for mask, chunks in expansions.items() if mask not in self._terms]
+        self._terms.update(expansions)
+        # The masks advance together, so that the sums pass through the cache once.
+        for chunks in itertools.zip_longest(*new_chunks):
+            for start, words in filter(None, chunks):
                 part = self._sums[start : start + words.size]
                 part += words[: part.size]
 

@@ -26,8 +26,8 @@ from fedlap.protocol.job import JobDescriptor
 
 # Seconds of one core.
 _COST_PER_TERM = 2e-5
-_COST_PER_MASK_WORD = 3e-10
-_COST_PER_NOISE_WORD = 3e-8
+_COST_PER_MASK_WORD = 4e-10
+_COST_PER_NOISE_WORD = 1.5e-8
 # Every worker returns this many words at once.
 _READ_SIZE = 2**21
 _READ_ATTEMPT_COUNT = 4

@@ -17,13 +17,14 @@ _BLOCK_SIZE_BYTES = 16
 _ZEROS = memoryview(bytes(2**21))
 _FIRST_COUNTER = 2
 _MAX_SKIPPED_BYTES = 1024
+_IS_GCM_FASTER = "AVX512_ICL" in np.show_config("dicts")["SIMD Extensions"].get("found", ())
 
 
 class KeystreamReader:
-    """Reads any part of the stream, and twice as fast if the reads are consecutive from near its start.
+    """Reads any part of the stream, and fastest if the reads are consecutive from near its start.
 
-    With a nonce of zeros, GCM encrypts with the same counters. OpenSSL has vector AES code for GCM and none
-    for CTR, but GCM cannot seek. Its tag is never computed.
+    With a nonce of zeros, GCM encrypts with the same counters. With AVX-512, OpenSSL's GCM is twice as fast
+    as its CTR, and without it half as fast. GCM cannot seek. Its tag is never computed.
     """
 
     def __init__(self, seed: bytes) -> None:
@@ -35,7 +36,7 @@ class KeystreamReader:
         """Overwrite the flat array `output` with the next bytes, and return it."""
         if self._encryptor is None:
             mode: Any = modes.GCM(bytes(12))
-            if (skipped_bytes := self._offset) > _MAX_SKIPPED_BYTES:
+            if (skipped_bytes := self._offset) > _MAX_SKIPPED_BYTES or not _IS_GCM_FASTER:
                 block_index, skipped_bytes = divmod(self._offset, _BLOCK_SIZE_BYTES)
                 mode = modes.CTR((_FIRST_COUNTER + block_index).to_bytes(_BLOCK_SIZE_BYTES))
             self._encryptor = Cipher(algorithms.AES(self._seed), mode).encryptor()

@@ -61,7 +61,10 @@ class RoundTasks:
 
     def open_envelopes(self, hints: Iterable[UploadHint]) -> list[OpenedEnvelope | None]:
         """None stands for an invalid envelope."""
-        return list(map(self._open_envelope, hints))
+        envelopes = list(map(self._open_envelope, hints))
+        summed = (item for item in envelopes if item and item[0].is_summed)
+        self._sum.add_expansions({opened.mask: sketcher.expand_mask() for opened, sketcher in summed})
+        return [item and item[0]._replace(verifier=item[1].create_verifier()) for item in envelopes]
 
     def add_terms(self, encoded_terms: bytes) -> None:
         self._sum.add_terms(decode_terms(encoded_terms))
@@ -80,7 +83,8 @@ class RoundTasks:
             terms = frozenset(term for term in terms if isinstance(term, NoiseSegment))
         return self._sum.compute_sums(terms, start, stop)
 
-    def _open_envelope(self, hint: UploadHint) -> OpenedEnvelope | None:
+    def _open_envelope(self, hint: UploadHint) -> tuple[OpenedEnvelope, MaskSketcher] | None:
+        """The envelope counts as refused until the sketcher has created its verifier."""
         header_bytes, envelope = hint.prefix[:HEADER_SIZE_BYTES], hint.prefix[HEADER_SIZE_BYTES:]
         masking, digest = self._descriptor.get_masking(), self._reference.descriptor_digest
         try:
@@ -96,13 +100,11 @@ class RoundTasks:
         mask = Mask(
             bytes.fromhex(content.mask_seed), header.sum_count, compute_digest(hint.prefix), set_index
         )
-        sketcher = MaskSketcher(masking, hint, content, set_index)
         # A release has to subtract every mask that it does not select.
         self._envelope_counts[identity.subject] += 1
-        if is_summed := self._envelope_counts[identity.subject] <= MAX_CACHED_ENVELOPES_PER_CREDENTIAL:
-            self._sum.add_expansion(mask, sketcher.expand_mask())
-        verifier = sketcher.create_verifier()
-        return OpenedEnvelope(header, mask, identity, expiry_unix_seconds, verifier, is_summed)
+        is_summed = self._envelope_counts[identity.subject] <= MAX_CACHED_ENVELOPES_PER_CREDENTIAL
+        opened = OpenedEnvelope(header, mask, identity, expiry_unix_seconds, "values", is_summed)
+        return opened, MaskSketcher(masking, hint, content, set_index)
 
 
 class WorkerState:
