@@ -96,7 +96,7 @@ Each is the recorded cost of a fix, or has an argument that covers only today's 
 
 ## Others
 
-- That a search for a commitment raises the range check's limit by at most two fifths holds only for dense updates. The manual now has [the error rates](../src/fedlap/key_holder/README.md#error-rate-of-the-range-check), and a few huge values [are a known issue](bugs/r6-D6-unsampled-values.md#the-error-rate).
+- That a search for a commitment raises the range check's limit by at most two fifths holds only for dense updates. The manual now has the error rates, and a few huge values [are a known issue](bugs/r6-D6-unsampled-values.md#the-error-rate).
 - That an honest update fails the range check once in 1e7 had been dropped, although it holds without noise. It is back in [privacy.md](../src/fedlap/key_holder/README.md#a-masked-round).
 - [guarantees.md](../docs/guarantees.md) makes the [known issues](../README.md#known-issues) exceptions to its promises. An entry there is no proof.
   Release 0.3.0 already stated the harm of a few clients, forged losses, timing channels, jobs that spend their budgets, and the loss of revocations with all key holders' disks.

@@ -86,7 +86,7 @@ A worker's profile is flat, so I counted its operations per update: 6 idle check
 | Work on fewer than 131,072 values runs on the event loop. In a thread, each of its NumPy calls waited for the interpreter lock | Not measured by itself |
 | The range check samples words and masks in one pass. Real clients gain too | 2.6 to 0.9 ms per update |
 | A decoded block is compared with the verified bytes of its digest. Each phone still decodes its own patch | 1.56 to 0.15 ms per download |
-| A stored aggregator, and [tags from one AES call](../docs/formats.md#candidate-sums) | The fleet went only from 19 to 18.3 cores. My guess that first contacts and tags were most of it was wrong |
+| A stored aggregator, and tags from one AES call | The fleet went only from 19 to 18.3 cores. My guess that first contacts and tags were most of it was wrong |
 
 Together with that time's changes to the commit and the scheduler, the fleet went from 19 to 14.3 cores, and the median upload to 2.4 s.
 

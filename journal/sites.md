@@ -38,7 +38,7 @@ turn, and most had carried only status requests. Nodes also keep idle connection
   site did not have yet, so in 6 of 12 seeds one stayed remote. It now retries at doubling intervals.
 - **Distance is a floor on the stall timeout:** 20 times the shortest exchange with the farthest site. Seals, probes and exchanges all derive their limits from that timeout. Comparing only
   links between the same two sites would never evict a site whose whole link is too slow. A probe sends one sum's share between two sites, however many aggregators they have.
-- **A small plain job ignores sites,** because its weights must predict each client's aggregator ([routing](../src/fedlap/coordinator/aggregators/routing.py)).
+- **A small plain job ignores sites,** because its weights must predict each client's aggregator (routing in 5ec8c67f).
 
 ## Faults
 

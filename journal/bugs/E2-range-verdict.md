@@ -13,7 +13,7 @@ zeros and a pattern that the operator knew. A stand-in for the aggregator sent t
 **Cause.** The key holders judged whatever seed and sums the aggregator sent.
 
 **Fix.** The client must authenticate the sums, so it must know them, yet a harmful client must not know them before its words are fixed. A digest of the
-words in the header, the commitment, fixes 32 candidates for each of the 32 sums ([formats.md](../../docs/formats.md#candidate-sums)). The client draws its blinding until the worst
+words in the header, the commitment, fixes 32 candidates for each of the 32 sums (formats.md). The client draws its blinding until the worst
 selection passes, and appends an HMAC tag per candidate. The aggregator verifies the commitment, selects one candidate per sum with its secret seed, computes those
 sums itself, and forwards their tags. An honest client's verdict is then `accepted` for true sums and `values` for any others, so the failure rate of 1e-7 is gone too.
 

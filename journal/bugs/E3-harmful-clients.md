@@ -5,7 +5,7 @@ the job's noise multiplier had grown from 3.74 to 4.79. The [verdict's fix](E2-r
 
 **Cause.** The key holders see the range check's sums, so a client blinds them with `f` = 3 x `noise_multiplier` deviations. A harmful client adds no blinding and spends the allowance on its values.
 
-**Fix.** For equal information, fewer sums need less blinding. But with `k` sums, words at half the ring pass once in 2^k tries. So the 32 sums stay, and their blinding is [correlated](../../docs/formats.md#candidate-sums):
+**Fix.** For equal information, fewer sums need less blinding. But with `k` sums, words at half the ring pass once in 2^k tries. So the 32 sums stay, and their blinding is correlated:
 
 - The totals of eight groups of four get 0.55 times the blinding and a tight limit. The differences within a group get twice the blinding and a loose limit. Every sample is in a total, and the key holders [learn the same](H-range-check-auc.md).
 - A group's sums share one candidate, which halves an honest client's worst total.

@@ -4,7 +4,7 @@
 
 **Cause.** The check sampled 21,845 words, so a client could set one word in 21,845 to any value.
 
-**Fix.** A private job that trains more values of a block than that has [format 6](../../docs/formats.md#candidate-sums). Each word joins one of 21,845 buckets with a random sign, and the 32 candidates
+**Fix.** A private job that trains more values of a block than that has format 6. Each word joins one of 21,845 buckets with a random sign, and the 32 candidates
 sum every bucket. Each party thus makes one pass over the words, where summing them directly needs 32 at the client. The commitment fixes the buckets, so the verdict stays independent of an honest update.
 
 - A sum's deviation grows with the root of the values' count. So do the blinding and the limits, which keeps the limit on the RMS and the key holders' information.

@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.privacy.self_pause import SCENARIOS, simulate_job
-from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, SET_WORD_COUNT, encode_statistics
+from fedlap.aggregation.evaluation.statistics import SET_WORD_COUNT, encode_statistics
+from fedlap.aggregation.proof.limits import compute_max_statistics_norm
 from fedlap.coordinator.feedback.quality import assess_quality
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
@@ -173,20 +174,22 @@ ONE_SET = pytest.mark.xfail(
 
 @pytest.mark.parametrize("cohort_size", [*(pytest.param(size, marks=ONE_SET) for size in (100, 399)), 400])
 def test_a_forger_does_not_pause_a_job_without_noise_under_the_default_minimum_sum(cohort_size):
-    settings = {"rounds": 3, "clients_per_round": cohort_size, "privacy_epsilon": "inf"}
+    settings = {"rounds": 10, "clients_per_round": cohort_size, "privacy_epsilon": "inf"}
     job = MaskedJob(policy=PrivacyPolicy(max_epsilon="inf"), **settings).descriptor
-    uniforms = np.full(FIELD_COUNT, 0.5)
     rise_words, flat_words = (
-        encode_statistics(job, 3, ClientStatistics(loss_difference=rise), uniforms) for rise in (1.0, 0.0)
+        encode_statistics(job, job.spec.rounds, ClientStatistics(loss_difference=rise)) for rise in (4.0, 0.0)
     )
-    forged_words = cohort_size // job.masking.evaluation_set_count * (rise_words - flat_words)
+    # The largest word that has a proof, in the highest digit of the difference.
+    is_difference = np.arange(SET_WORD_COUNT) == np.flatnonzero(rise_words - flat_words)[0]
+    forged_words = is_difference * int(compute_max_statistics_norm(job.masking))
     history = create_history(job, lambda _: [create_member(2)] * cohort_size, forged_words=forged_words)
     assert find_pause_round(job, history) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fleet below three minimum sums has one set")
-def test_a_forger_does_not_pause_the_job_of_a_small_fleet():
-    assert simulate_job(SCENARIOS["learning"], (100, 200), 0, 1, 0).pause_delay is None
+@pytest.mark.parametrize("seed", range(3))
+def test_a_forger_does_not_decide_the_pause_of_a_private_job_with_one_set(seed):
+    assert simulate_job(SCENARIOS["learning"], (100, 200), 0, 1, seed).pause_delay is None
+    assert simulate_job(SCENARIOS["step"], (100, 200), 1.0, -1, seed).pause_delay >= 0
 
 
 @pytest.mark.parametrize("fleet", [(100, 300), (2000, 20_000)])

@@ -79,8 +79,10 @@ def list_commands(page: Path) -> list[str]:
     """Return the arguments of each `fedlap` command in the code blocks and the inline code of `page`."""
     text = page.read_text().replace("\\\n", "")
     code = "\n".join(CODE_BLOCK.findall(text) + re.findall(r"`([^`]+)`", CODE_BLOCK.sub("", text)))
-    # "fedlap envelope ..." is a domain separator of the envelope format.
-    return re.findall(r"(?:^ *|\$[ (]|=1 )fedlap (?!envelope)([a-z-][^#\n]*)", code, re.MULTILINE)
+    # The excluded words begin the domain separators of an update's format.
+    return re.findall(
+        r"(?:^ *|\$[ (]|=1 )fedlap (?!envelope|sketch|proof)([a-z-][^#\n]*)", code, re.MULTILINE
+    )
 
 
 @pytest.mark.parametrize("page", [*MANUAL_PAGES, ROOT / "CHANGELOG.md"], ids=lambda page: page.name)

@@ -307,13 +307,13 @@ async def test_status_names_a_dead_key_holder_and_aggregators_cannot_read_master
         cluster.start_node("key-holder-1")
         await cluster.wait_until_ready()
 
-        async def get_status_after_range_checks():
+        async def get_status_after_norm_checks():
             """An upload that arrived during the outage stays unchecked until the aggregator's next retry."""
             result = await run_in_thread("cluster", "status")
-            is_waiting = "await the key holders' range check" in result.stdout
+            is_waiting = "await the key holders' norm check" in result.stdout
             return None if is_waiting and result.stdout.count("Problem:") == 1 else result
 
-        result = await wait_until(get_status_after_range_checks, 30.0)
+        result = await wait_until(get_status_after_norm_checks, 30.0)
         assert result.exit_code == 0, result.stdout
 
 

@@ -1,4 +1,4 @@
-"""The nodes' access to the key holders, and the range check's key, through renewals and replacements."""
+"""The nodes' access to the key holders, and the sample key, through renewals and replacements."""
 
 import re
 import shutil

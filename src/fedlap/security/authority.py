@@ -100,7 +100,7 @@ class Authority(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     endorsements: dict[str, str] = msgspec.field(default_factory=dict)
     """By the fingerprint of each authority that a rotation added, a signature under the previous one."""
     sample_key: Key
-    """A cluster's secret for the range check: a second query about an update under another reveals its sums.
+    """Determines the norm check's queries. A second one under another key reveals part of the update.
 
     That of the key holders assigns clients to evaluation sets.
     """

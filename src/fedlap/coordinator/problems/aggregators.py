@@ -90,7 +90,7 @@ def find_aggregator_problems(aggregators: Sequence[AggregatorHealth], leader_id:
             yield Problem(
                 "range_checks_overdue",
                 health.node_id,
-                f"The uploads at {health.node_id} await the key holders' range check, so none is counted.",
+                f"The uploads at {health.node_id} await the key holders' norm check, so none is counted.",
                 f"Check the key holders, and the routes and firewalls from {health.node_id} to them.",
             )
         elif not health.is_live and not health.is_draining:
