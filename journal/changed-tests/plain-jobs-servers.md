@@ -48,6 +48,8 @@ An aggregator learns nothing from masked updates, however many it holds. Only th
 | `aggregator/test_uploads.py`: `failure_case_15_weight_outside_the_cap_is_refused` | Alters `time_share` and `norm_factor`, because a masked update has no weight |
 | `aggregator/test_uploads.py`: the two `plain_update_...` of rounds | The same without the prefix |
 | `aggregator/test_spool_damage.py`: damage at `weight` and `last_byte` | At the first and the last summed word. The seal reads neither the header nor the proof from the disk |
+| `coordinator/test_aggregator_disks.py`: `clients_send_their_updates_again_after_the_spools_were_damaged` | Likewise damages the first word instead of the last byte |
+| `deterministic/mutations.py`: `sum_omits_a_contributor` | `contributors_omit_a_counted_update`, which the same check of P2 must catch. Key holders refuse to unmask a sum that omits an update, so the old bug now only stops the job |
 | `aggregator/test_downloads.py`: `commit_rounds` | Commits versions without uploads, because key holders check no round far beyond their last unmasking |
 | `coordinator/test_selection.py`: `equal_bytes_count_for_two_clients` | `equal_bytes_of_two_clients_count_once`: they have one credential |
 | `coordinator/test_large_block.py` | The upload has all 100M values at 12 bits, not 16. The raw downloads still have 200 MB |

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedlap import failpoints
 from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES
 from fedlap.coordinator.aggregators.pool import AggregatorPool, IncompleteRound
 from fedlap.coordinator.aggregators.registry import AggregatorRegistry
 from fedlap.coordinator.diagnosis import diagnose_cluster
@@ -41,7 +42,7 @@ async def test_clients_send_their_updates_again_after_the_spools_were_damaged(tm
                 if re.fullmatch(
                     rf"{tmp_path}/nodes/aggregator-./data/[^/]* \(deleted\)", str(path.readlink())
                 ):
-                    flip_bit(path, path.stat().st_size - 1)
+                    flip_bit(path, PREFIX_SIZE_BYTES)
                     damaged_paths.append(path)
 
     monkeypatch.setattr(failpoints, "_handler", damage_spools)

@@ -7,7 +7,7 @@ import pytest
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings
 from tests.deterministic.hosts import Link
-from tests.deterministic.test_slowness import SHORT_ROUNDS, check_schedule, count_log_lines
+from tests.deterministic.test_slowness import MANY_ROUNDS, check_schedule, count_log_lines
 
 
 class LeaderOnlyLink(Link):
@@ -54,7 +54,7 @@ def test_handovers_back_off_if_leading_slows_the_links_to_a_majority_of_key_hold
         await asyncio.sleep(120.0)
         assert 0 < count_log_lines(cluster, "no majority of the key holders") < 25
 
-    check_schedule(run_schedule, SHORT_ROUNDS)
+    check_schedule(run_schedule, MANY_ROUNDS)
 
 
 def test_new_leader_awaits_a_busy_aggregator_although_resends_would_not_fit():

@@ -190,7 +190,7 @@ def test_round_has_one_release_when_all_who_know_of_it_fail(fault):
     ("name", "promise", "run_schedule", "settings"),
     [
         ("commit_without_majority", "P1", run_without_faults, FIVE_ROUNDS),
-        ("sum_omits_a_contributor", "P2", run_without_faults, FIVE_ROUNDS),
+        ("contributors_omit_a_counted_update", "P2", run_without_faults, FIVE_ROUNDS),
         ("client_skips_a_manifest", "P3", run_without_faults, FIVE_ROUNDS),
         ("contributors_name_another_base", "P4", run_without_faults, FIVE_ROUNDS),
         ("second_release", "P5", run_without_faults, TWO_ROUNDS),

@@ -17,7 +17,7 @@ from tests.deterministic.cluster import Settings, run_simulation
 from tests.deterministic.hosts import Link
 
 SHORT_ROUNDS = Settings(rounds=6, train_seconds=2.0)
-SHORT_ROUNDS = Settings(key_holder_count=3, rounds=40, train_seconds=2.0, aggregator_count=1)
+MANY_ROUNDS = Settings(key_holder_count=3, rounds=40, train_seconds=2.0, aggregator_count=1)
 
 
 def check_schedule(run_schedule, settings, seed=0):
@@ -44,7 +44,7 @@ def test_equally_slow_disks_depose_no_leader(role, fsync_seconds):
         await wait_for_more_versions(cluster, 3, 150 * fsync_seconds)
         assert not count_log_lines(cluster, "resigned")
 
-    check_schedule(run_schedule, SHORT_ROUNDS)
+    check_schedule(run_schedule, MANY_ROUNDS)
 
 
 @pytest.mark.parametrize("fsync_seconds", [2.5, 10.0])
@@ -57,7 +57,7 @@ def test_submission_outlasts_slow_disks_of_the_key_holders(fsync_seconds):
         await cluster.start_job()
         assert (await cluster.get_status()).latest_version == 0
 
-    check_schedule(run_schedule, SHORT_ROUNDS)
+    check_schedule(run_schedule, MANY_ROUNDS)
 
 
 def test_submission_fails_if_the_disks_of_the_key_holders_hang():
@@ -69,7 +69,7 @@ def test_submission_fails_if_the_disks_of_the_key_holders_hang():
         with pytest.raises(UnavailableError, match="no key holder answered"):
             await asyncio.wait_for(cluster.start_job(), 180.0)
 
-    check_schedule(run_schedule, SHORT_ROUNDS)
+    check_schedule(run_schedule, MANY_ROUNDS)
 
 
 def test_outage_during_the_first_commit_counts_once_in_the_plan(monkeypatch):
@@ -266,7 +266,7 @@ def test_key_holder_hands_over_although_one_follower_cannot_reach_it(follower_in
         ):
             await wait_for_more_versions(cluster, 4, 40.0)
 
-    check_schedule(run_schedule, SHORT_ROUNDS)
+    check_schedule(run_schedule, MANY_ROUNDS)
 
 
 def test_only_reachable_key_holder_takes_over_although_it_has_resigned_recently():
@@ -279,7 +279,7 @@ def test_only_reachable_key_holder_takes_over_although_it_has_resigned_recently(
                 await wait_for_more_versions(cluster, 4, 40.0)
             assert cluster.find_leader("key-holder") not in unreachable
 
-    check_schedule(run_schedule, SHORT_ROUNDS)
+    check_schedule(run_schedule, MANY_ROUNDS)
 
 
 @pytest.mark.parametrize("aggregator_count", [1, 3])
@@ -318,7 +318,7 @@ def test_key_holder_that_unmasks_slowly_gives_up_its_role(monkeypatch):
         await wait_for_more_versions(cluster, 20, 300.0)
         results.append(cluster.find_leader("key-holder") not in (None, leader))
 
-    run_simulation(run_schedule, 0, SHORT_ROUNDS)
+    run_simulation(run_schedule, 0, MANY_ROUNDS)
     assert len(caches) >= 20
     assert results == [True]
 
@@ -338,7 +338,7 @@ def test_equally_slow_key_holders_hand_over_once_each_and_appear_in_the_status(m
         await wait_for_more_versions(cluster, 25, 300.0)
         results.extend((await cluster.diagnose()).problems)
 
-    run_simulation(run_schedule, 0, SHORT_ROUNDS)
+    run_simulation(run_schedule, 0, MANY_ROUNDS)
     assert 2 <= len(caches) <= 4
     assert {problem.code for problem in results} == {"processor_starved"}
     assert sum("slows the rounds" in problem.message for problem in results) == 1
