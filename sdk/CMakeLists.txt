@@ -36,6 +36,11 @@ target_include_directories(fedlap_core PUBLIC include src)
 target_link_libraries(fedlap_core PUBLIC fedlap_engine)
 include(cmake/dependencies.cmake)
 
+# The library that an app loads. Its interface is include/.
+add_library(fedlap_client SHARED $<TARGET_OBJECTS:fedlap_core>)
+target_link_libraries(fedlap_client PRIVATE fedlap_core)
+target_include_directories(fedlap_client PUBLIC include)
+
 if(FEDLAP_SDK_TESTS)
   enable_testing()
   add_subdirectory(tests)

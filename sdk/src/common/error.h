@@ -14,6 +14,7 @@ enum class ErrorCode {
   kCancelled,       // The caller cancelled the operation.
   kOutOfResources,  // The system refused memory or a thread.
   kStorage,         // A file operation failed.
+  kRefused,         // The servers refuse the token, or an issuer refuses the device.
 };
 
 // A message never contains chat text.

@@ -84,4 +84,12 @@ std::vector<std::string> JsonView::list_keys() const {
   return keys;
 }
 
+std::string JsonObject::encode_value(std::string_view text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string JsonObject::encode_number(double number) {
+  return nlohmann::json(number).dump();
+}
+
 }  // namespace fedlap::sdk

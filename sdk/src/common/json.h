@@ -1,10 +1,11 @@
-// Reads JSON from untrusted sources. A missing field, a wrong type or a value out of range throws
+// Reads JSON from untrusted sources, and writes it. In reading, a missing field, a wrong type or a value out of range throws
 // kInvalidInput with the field's path.
 #pragma once
 
 #include <cstdint>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -57,6 +58,40 @@ class JsonView {
 
   std::shared_ptr<const nlohmann::json> value_;
   std::string path_;
+};
+
+// The text of an object. It leaves out a member whose value is an empty std::optional.
+class JsonObject {
+ public:
+  template <class Value>
+  JsonObject& add_member(std::string_view key, const Value& value) {
+    members_ += (members_.empty() ? "" : ",") + encode_value(key) + ":" + encode_value(value);
+    return *this;
+  }
+  template <class Value>
+  JsonObject& add_member(std::string_view key, const std::optional<Value>& value) {
+    return value ? add_member(key, *value) : *this;
+  }
+
+  std::string get_text() const { return "{" + members_ + "}"; }
+
+ private:
+  static std::string encode_value(std::string_view text);  // It replaces invalid UTF-8.
+  static std::string encode_number(double number);         // One that is not finite is null.
+  static std::string encode_value(const JsonObject& object) { return object.get_text(); }
+  template <class Number, class = std::enable_if_t<std::is_arithmetic_v<Number>>>
+  static std::string encode_value(Number number) {
+    if constexpr (std::is_same_v<Number, bool>) return number ? "true" : "false";
+    return std::is_integral_v<Number> ? std::to_string(number) : encode_number(number);
+  }
+  template <class Item>
+  static std::string encode_value(const std::vector<Item>& items) {
+    std::string text;
+    for (const Item& item : items) text += (text.empty() ? "" : ",") + encode_value(item);
+    return "[" + text + "]";
+  }
+
+  std::string members_;
 };
 
 }  // namespace fedlap::sdk

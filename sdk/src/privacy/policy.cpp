@@ -99,6 +99,20 @@ Policy parse_policy(const JsonView& table) {
   return policy;
 }
 
+Policy restrict_policy(Policy policy, const Policy& limit) {
+  policy.min_sum_size = std::max(policy.min_sum_size, limit.min_sum_size);
+  policy.min_noise = std::max(policy.min_noise, limit.min_noise);
+  policy.job_epsilon = std::min(policy.job_epsilon, limit.job_epsilon);
+  policy.total_epsilon = std::min(policy.total_epsilon, limit.total_epsilon);
+  // A period is stricter if it consists of whole periods of the limit. No period stands for all chats.
+  const std::string &own = policy.budget_period, &other = limit.budget_period;
+  if (!(own.empty() || other == "day" || (other == "month" && own == "quarter") || ((other == "month" || other == "quarter") && own == "year"))) {
+    policy.budget_period = other;
+  }
+  policy.budget_start_day = policy.budget_start_day && limit.budget_start_day ? std::max(policy.budget_start_day, limit.budget_start_day) : std::nullopt;
+  return policy;
+}
+
 std::optional<std::string> find_violation(const JobDescriptor& job, const Policy& policy) {
   if (job.format_version != kJobFormat) return "the job has format " + std::to_string(job.format_version);
   if (!job.masking) return "the job has no secure aggregation";

@@ -19,6 +19,9 @@ struct Policy {
 // `table` is the profile's `privacy`. An unknown key is an error, because it could be a stricter term.
 Policy parse_policy(const JsonView& table);
 
+// Returns `policy` with the stricter value of each term.
+Policy restrict_policy(Policy policy, const Policy& limit);
+
 // Returns why the client must refuse `job`. It refuses every job without masking.
 std::optional<std::string> find_violation(const JobDescriptor& job, const Policy& policy);
 

@@ -26,11 +26,13 @@ class ManifestChain {
   // These throw kInvalidInput for a version that the chain lacks.
   const Digest& get_digest(int version) const;
   const Revision& get_revision(int block, int version) const;
+  // In ascending order.
+  const std::vector<Revision>& list_revisions(int block) const { return revisions_.at(block); }
 
  private:
   const JobDescriptor* job_;
   std::vector<Digest> digests_;
-  std::vector<std::vector<Revision>> revisions_;  // By block, in ascending order.
+  std::vector<std::vector<Revision>> revisions_;  // By block.
 };
 
 }  // namespace fedlap::sdk

@@ -58,7 +58,8 @@ Ledger parse_ledger(const JsonView& document) {
 json encode_record(const ClientRecord& record) {
   json document = {{"descriptor_digest", record.descriptor_digest},
                    {"contributed_round_count", record.contributed_round_count}};
-  document["resync_blocks"] = record.resync_blocks;
+  for (const auto& [block, version] : record.resync_versions)
+    document["resyncs"].push_back({{"block", block}, {"version", version}});
   if (const auto& position = record.position) {
     document["position"] = {{"cluster_id", position->cluster_id},
                             {"lineage_id", position->lineage_id},
@@ -82,12 +83,14 @@ ClientRecord parse_record(const JsonView& document) {
   if (!document["descriptor_digest"].get_string().empty())
     record.descriptor_digest = document["descriptor_digest"].get_hex();
   record.contributed_round_count = document["contributed_round_count"].get_integer(0, INT32_MAX);
-  for (const JsonView& block : document["resync_blocks"].list_items())
-    record.resync_blocks.insert(block.get_integer(0, INT32_MAX));
+  for (const JsonView& item : document["resyncs"].list_items()) {
+    record.resync_versions[item["block"].get_integer(0, INT32_MAX)] =
+        item["version"].get_integer(0, INT32_MAX);
+  }
   for (const JsonView& update : document["updates"].list_items()) {
     record.updates.push_back({int(update["round"].get_integer(1, INT32_MAX)),
                               int(update["block"].get_integer(0, INT32_MAX)), update["digest"].get_hex(),
-                              update["ticket"].get_string(), update["credential_digest"].get_string(),
+                              parse_header_value(update["ticket"]), update["credential_digest"].get_string(),
                               update["is_sent"].get_boolean()});
   }
   return record;
@@ -108,11 +111,6 @@ void append_entry(std::string& log, std::string_view text) {
 }
 
 }  // namespace
-
-Position parse_position(const JsonView& position) {
-  return {position["cluster_id"].get_string_or(), position["lineage_id"].get_string_or(),
-          position["epoch"].get_integer(), position["sequence"].get_integer()};
-}
 
 Store::Store(Directory& directory) : directory_(directory) {
   const std::optional<JsonView> ledger = read_document(directory, kLedgerName),
@@ -139,9 +137,10 @@ void Store::save_position(const Position& position) {
 }
 
 void Store::switch_job(const Digest& descriptor_digest) {
-  ClientRecord record{record_.position, descriptor_digest, 0, record_.resync_blocks, {}};
+  ClientRecord record{record_.position, descriptor_digest, 0, {}, {}};
+  for (const auto& [block, version] : record_.resync_versions) record.resync_versions[block] = 0;
   for (const PendingUpdate& update : record_.updates) {
-    if (update.is_sent) record.resync_blocks.insert(update.block);
+    if (update.is_sent) record.resync_versions[update.block] = 0;
   }
   save_record(record);
 }
@@ -205,7 +204,10 @@ void Store::drop_update(const Digest& digest, UpdateOutcome outcome) {
   const std::string name = format_update_name(digest);  // `digest` may be part of the record.
   ClientRecord record = record_;
   const auto update = find_update(record, digest);
-  if (outcome == UpdateOutcome::kStale) record.resync_blocks.insert(update->block);
+  if (outcome == UpdateOutcome::kStale) {
+    int& version = record.resync_versions[update->block];
+    version = std::max(version, update->round);
+  }
   record.contributed_round_count += outcome == UpdateOutcome::kDelivered;
   record.updates.erase(update);
   save_record(record);
@@ -214,7 +216,7 @@ void Store::drop_update(const Digest& digest, UpdateOutcome outcome) {
 
 void Store::finish_resync(int block) {
   ClientRecord record = record_;
-  if (record.resync_blocks.erase(block)) save_record(record);
+  if (record.resync_versions.erase(block)) save_record(record);
 }
 
 void Store::remove_unused_files(std::set<std::string> kept_names) {

@@ -8,16 +8,10 @@
 
 #include "privacy/budget.h"
 #include "protocol/manifest.h"
+#include "protocol/messages.h"
 #include "store/directory.h"
 
 namespace fedlap::sdk {
-
-struct Position {
-  std::string cluster_id, lineage_id;
-  int64_t epoch = 0, sequence = 0;
-};
-
-Position parse_position(const JsonView& position);
 
 struct PendingUpdate {
   int round, block;
@@ -33,7 +27,8 @@ struct ClientRecord {
   std::optional<Position> position;
   Digest descriptor_digest;  // Of the current job, or empty.
   int contributed_round_count = 0;
-  std::set<int> resync_blocks;         // Each needs a patch without a source before the next round.
+  // Before the next round, each of these blocks needs a patch without a source, of at least this version.
+  std::map<int, int> resync_versions;
   std::vector<PendingUpdate> updates;  // Of the current job, in ascending rounds.
 };
 

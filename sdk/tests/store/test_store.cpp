@@ -124,7 +124,7 @@ void run_client(const Service& service, Directory& directory, History& history) 
       for (int block = 0; block < kBlockCount; ++block) {
         const Revision& revision = chain.get_revision(block, round - 1);
         kept_names.insert(format_values_name(job, block, revision.checksum));
-        const bool is_marked = store.get_record().resync_blocks.count(block);
+        const bool is_marked = store.get_record().resync_versions.count(block);
         if (!is_marked && (revision.version == 0 || service.has_revision(directory, block, round - 1)))
           continue;
         const Digest source = service.get_checksum(block, is_marked ? 0 : revision.version - 1);
@@ -179,7 +179,7 @@ void check_directory(const Service& service, const std::string& path, const Hist
     REQUIRE((round < find_next_round(record) || record.updates.at(0).is_sent));
   }
   REQUIRE(find_next_round(record) > history.answered_round);
-  if (history.is_resync_due) REQUIRE(record.resync_blocks.size() + record.updates.size() == 1);
+  if (history.is_resync_due) REQUIRE(record.resync_versions.size() + record.updates.size() == 1);
   REQUIRE(record.position.value_or(Position()).sequence >= history.sequence);
   ManifestChain chain(service.job);
   store.load_manifests(chain);

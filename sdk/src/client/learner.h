@@ -1,0 +1,61 @@
+// Runs rounds on the host's chats. Its calls may be slow, fail or hang, depending on those chats.
+#pragma once
+
+#include <atomic>
+#include <cmath>
+#include <map>
+
+#include "store/block_store.h"
+
+namespace fedlap::sdk {
+
+struct BlockRevision {
+  Digest checksum;
+  StoredValues stored;
+};
+
+// Measured without a chat.
+struct LearnerSpeed {
+  double set_block_seconds;
+  std::vector<double> step_seconds;  // By block, for the nominal tokens of one step.
+  double evaluation_seconds;         // Without its changes of blocks.
+};
+
+struct LoadResult {
+  LearnerSpeed speed;
+  bool has_examples;  // In a private job it is true, and no chat has been read.
+};
+
+struct RoundPlan {
+  int round, step_count;
+  double unix_seconds;
+  std::vector<BlockRevision> blocks;  // Of the base version.
+  // In an evaluation round, the reference's blocks that differ from those.
+  std::optional<std::map<int, BlockRevision>> reference_blocks;
+  std::atomic<double> stop_time{INFINITY};  // The last step should end by then.
+};
+
+struct RoundOutput {
+  std::vector<float> delta;  // It is empty without a step.
+  std::optional<double> loss, loss_difference;
+  size_t step_count = 0, token_count = 0, target_count = 0;
+  bool has_used_all_examples = false;
+};
+
+// One worker calls load_model, and then run_round and save_history for each round.
+class Learner {
+ public:
+  virtual ~Learner() = default;
+  virtual LoadResult load_model(const std::vector<BlockRevision>& blocks, double unix_seconds) = 0;
+  virtual RoundOutput run_round(const RoundPlan& plan) = 0;
+  // Stores what the trainer remembers about the chats. It follows a round, so that its fsync delays no result.
+  virtual void save_history() = 0;
+  // Any thread may call it. The running call and all later ones throw.
+  virtual void cancel_calls() = 0;
+};
+
+struct LearnerFiles {
+  std::string base_path, template_path;
+};
+
+}  // namespace fedlap::sdk
