@@ -175,16 +175,16 @@ class Simulation::FakeLearner : public Learner {
   }
 
   RoundOutput run_round(const RoundPlan& plan) override {
-    const Service& service = simulation_.service;
+    const Service& source = simulation_.service;
     simulation_.round_start_times[plan.round] = plan.unix_seconds - 1.8e9;
     for (const int block : {0, 1})
       REQUIRE(plan.blocks[block].checksum ==
-              service.checksums[service.job.get_base_version(plan.round)][block]);
+              source.checksums[source.job.get_base_version(plan.round)][block]);
     if (simulation_.chats == Chats::kFailing) throw std::runtime_error("the template has failed");
     const size_t size = simulation_.chats == Chats::kTiny ? 1 : 1000;
     const float value = simulation_.chats == Chats::kDiverging ? NAN : size;
     const size_t value_count =
-        count_values(service.job.blocks[0].parameter_count, service.job.masking->max_stripes);
+        count_values(source.job.blocks[0].parameter_count, source.job.masking->max_stripes);
     return {std::vector<float>(value_count, value), value, value, size, size, size, size == 1};
   }
 
