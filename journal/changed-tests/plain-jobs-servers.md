@@ -9,7 +9,7 @@
 | `deterministic/cluster.py` | Plain with one key holder, unless `is_masked` gave three | Always masked. `key_holder_count` is 3 where `is_masked` was set, and in every seed of the random faults, half of which were plain |
 | `support/aggregators.py` | Plain payloads, and exact means | The product's masked encoder, a real key holder, and exact masked sums. `aggregator/test_masked_uploads.py` checks the unmasked mean |
 | `coordinator/jobs.py` | A descriptor without masks | A planned job without noise, at 4 bits per parameter |
-| `support/cluster.py` | A policy that allowed plain jobs | The demo's policy. Two tests in `operations/test_provisioning.py` that leave loopback now use the default one |
+| `support/cluster.py` | A policy that allowed plain jobs | The demo's policy. Two tests in `operations/test_provisioning.py` that leave loopback now use the default one, and `operations/test_load_balancer.py` one with the same limits |
 
 Spool limits are multiples of the computed size of an update, and hold as many updates as before.
 A test that ran both schemes keeps its masked cases: in `deterministic/` `test_full_spools.py`, `test_planned_stop.py`, `test_sites.py` and `test_slowness.py`,
@@ -50,6 +50,7 @@ An aggregator learns nothing from masked updates, however many it holds. Only th
 | `aggregator/test_spool_damage.py`: damage at `weight` and `last_byte` | At the first and the last summed word. The seal reads neither the header nor the proof from the disk |
 | `coordinator/test_aggregator_disks.py`: `clients_send_their_updates_again_after_the_spools_were_damaged` | Likewise damages the first word instead of the last byte |
 | `deterministic/mutations.py`: `sum_omits_a_contributor` | `contributors_omit_a_counted_update`, which the same check of P2 must catch. Key holders refuse to unmask a sum that omits an update, so the old bug now only stops the job |
+| `coordinator/test_key_holder_read_errors.py` | A finished job fills the cost ledger that the tests damage. Before, its one entry recorded that the policy allowed plain jobs |
 | `aggregator/test_downloads.py`: `commit_rounds` | Commits versions without uploads, because key holders check no round far beyond their last unmasking |
 | `coordinator/test_selection.py`: `equal_bytes_count_for_two_clients` | `equal_bytes_of_two_clients_count_once`: they have one credential |
 | `coordinator/test_large_block.py` | The upload has all 100M values at 12 bits, not 16. The raw downloads still have 200 MB |

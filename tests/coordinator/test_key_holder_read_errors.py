@@ -28,6 +28,9 @@ async def run_job_without_key_holder(directory):
         run_servers(directory, lambda node_id: tasks.update({node_id: asyncio.current_task()})) as operator,
         run_clients(directory, create_trainers()),
     ):
+        # The end of this job gives the cost ledger its first entry.
+        await submit_tiny_job(operator, directory / "model", create_spec(1), "first")
+        await wait_for_phase(operator, "first", "finished")
         await submit_tiny_job(operator, directory / "model", create_spec(10_000))
         status = await wait_for_status(operator, "tiny", lambda status: status.latest_version > 1)
         tasks["key-holder-1"].cancel()

@@ -20,7 +20,7 @@ from fedlap.transport.http_client import HttpClient, create_client_context
 from fedlap.transport.request_body import receive_body
 from tests.client.job import TinyJob
 from tests.support.clients import run_devices
-from tests.support.cluster import provision_cluster, reserve_port, run_cluster, wait_until
+from tests.support.cluster import STATED_POLICY, provision_cluster, reserve_port, run_cluster, wait_until
 from tests.support.nginx import requires_nginx, run_nginx
 
 pytestmark = requires_nginx
@@ -46,7 +46,9 @@ async def test_job_survives_failures_with_every_request_through_the_balancer(tmp
             return super().request(method, url, **options)
 
     async with (
-        run_cluster(tmp_path / "cluster", 3, 2, public_url=public_url + "/{node}") as cluster,
+        run_cluster(
+            tmp_path / "cluster", 3, 2, policy=STATED_POLICY, public_url=public_url + "/{node}"
+        ) as cluster,
         run_nginx("load-balancer.conf", tmp_path / "nginx", cluster.directory, port, public_authority),
     ):
         changes.set_public_url(cluster.directory, public_url)

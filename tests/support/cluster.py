@@ -30,6 +30,8 @@ ValueT = TypeVar("ValueT")
 _PORT_RANGE = range(12_000, 32_000)
 _BASE_PORT_RANGE = range(10_000, _PORT_RANGE.start, 50)
 TEST_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf")
+STATED_POLICY = PrivacyPolicy(min_sum_size=2, max_epsilon="inf", max_total_epsilon="inf")
+"""It has the limits of TEST_POLICY, which equals the demo's and therefore cannot leave loopback."""
 _reservations: list[contextlib.ExitStack] = []
 
 

@@ -6,7 +6,6 @@ import msgspec
 
 from fedlap.protocol.attributes import Attributes
 from fedlap.protocol.encoding import Message
-from fedlap.protocol.job import FORMAT_VERSION
 from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import BudgetReport
 
@@ -33,7 +32,6 @@ class SampledClient(Message, frozen=True):
     task_end_seconds: float | None = None
     message: str = ""
     """Untrusted: that of its refusal."""
-    max_job_format: int = FORMAT_VERSION
 
 
 class ClientContact(msgspec.Struct, frozen=True, array_like=True):

@@ -115,7 +115,6 @@ class FleetSample:
                     client,
                     is_unable=is_unable or (known.is_unable and not is_loaded),
                     attributes=check_in.attributes,
-                    max_job_format=check_in.max_job_format,
                     retry_seconds=known.retry_seconds,
                     task_end_seconds=check_in.task_end_seconds,
                     first_versions={key: number for key, (number, _) in self._recent_jobs.items()},
@@ -155,20 +154,11 @@ class FleetSample:
     def record_load_failure(self, client_id: str, token_id: str, job_id: str, now: float) -> None:
         _merge_client(self._open_job(job_id), SampledClient(client_id, token_id, now, is_unable=True))
 
-    def list_eligible_ids(self, eligibility: Mapping[str, Condition], job_format: int = 0) -> set[str]:
-        return {
-            key
-            for key, item in self.present.values.items()
-            if item.max_job_format >= job_format and is_eligible(eligibility, item.attributes)
-        }
+    def list_eligible_ids(self, eligibility: Mapping[str, Condition]) -> set[str]:
+        return {key for key, item in self.present.values.items() if is_eligible(eligibility, item.attributes)}
 
-    def has_outdated_client(self, job_format: int) -> bool:
-        return any(item.max_job_format < job_format for item in self.present.values.values())
-
-    def count_able_clients(
-        self, eligibility: Mapping[str, Condition] | None = None, job_format: int = 0
-    ) -> int:
-        client_ids = self.list_eligible_ids(eligibility or {}, job_format)
+    def count_able_clients(self, eligibility: Mapping[str, Condition] | None = None) -> int:
+        client_ids = self.list_eligible_ids(eligibility or {})
         return self.present.weight * sum(not self.present.values[key].is_unable for key in client_ids)
 
     def is_revoked(self, client_id: str, token_id: str) -> bool:

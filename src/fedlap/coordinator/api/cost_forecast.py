@@ -231,7 +231,5 @@ class CostForecast:
 
     def _list_eligible_ids(self, job: JobDescriptor) -> set[str]:
         if job.job_id not in self._eligible_ids:
-            self._eligible_ids[job.job_id] = self._sample.list_eligible_ids(
-                job.spec.eligibility, job.format_version
-            )
+            self._eligible_ids[job.job_id] = self._sample.list_eligible_ids(job.spec.eligibility)
         return self._eligible_ids[job.job_id]

@@ -66,9 +66,7 @@ class BudgetSupply:
         self._arrival_counts: Counter[int] = Counter()
         """The clients that have checked in during the job, by its latest version at their first time."""
         eligible_ids = (
-            self._fleet.list_eligible_ids(self._job.spec.eligibility, self._job.format_version)
-            if self._job.guarantee
-            else set()
+            self._fleet.list_eligible_ids(self._job.spec.eligibility) if self._job.guarantee else set()
         )
         for client_id in eligible_ids:
             if (version := present.values[client_id].first_versions.get(self._job.job_id)) is not None:
@@ -114,9 +112,7 @@ class BudgetSupply:
         job = self._job
         if job.spec.fleet_size is not None:
             return None
-        client_count = max(
-            self._known_count, self._fleet.count_able_clients(job.spec.eligibility, job.format_version)
-        )
+        client_count = max(self._known_count, self._fleet.count_able_clients(job.spec.eligibility))
         update_count = self._estimate_update_count(
             self._client_counts,
             job.spec.rounds,
@@ -145,9 +141,7 @@ class BudgetSupply:
         if job.spec.fleet_size is not None or version > 0:
             return limit
         # The first cohorts precede any rate of arrivals. They spend only the surplus of describe_shortage.
-        client_count = max(
-            self._known_count, self._fleet.count_able_clients(job.spec.eligibility, job.format_version)
-        )
+        client_count = max(self._known_count, self._fleet.count_able_clients(job.spec.eligibility))
         update_count = self._estimate_update_count(client_counts, round_count, client_count)
         surplus_count = update_count - round_count * job.min_updates
         return min(limit, job.min_updates + surplus_count / (job.open_round_count + 1))
