@@ -44,6 +44,11 @@ def test_a_timeout_takes_no_client_from_a_job_that_runs_alone():
     assert not job.withdrawn_ids
 
 
+def test_a_commit_that_opens_no_round_restarts_the_timeout():
+    fleet, first, _ = start_jobs_in_turn(round_count=2, step_seconds=400)
+    assert fleet.run_until(lambda: first.is_finished, 900) and not first.withdrawn_ids
+
+
 def test_a_server_outage_does_not_count_towards_the_timeout():
     fleet, first, second = start_jobs_in_turn(has_outage=True)
     assert not fleet.run_until(lambda: second.client_count, 3 * TIMEOUT_SECONDS)

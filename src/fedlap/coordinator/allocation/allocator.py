@@ -70,7 +70,7 @@ class ClientAllocator:
     def update_states(self, now: float) -> None:
         """Read the jobs' counts, apply their timeouts, and let the waiting ones release clients."""
         for share in self._shares.values():
-            share.refresh_demand()
+            share.refresh_demand(now)
         self._update_states(now)
         if now < self._window_end:
             return
@@ -81,7 +81,7 @@ class ClientAllocator:
             share.start_window()
         for share in self._shares.values():
             if share.state is not AllocationState.RUNNING:
-                self._withdraw_clients(share, self._release_clients(share, now))
+                self._withdraw_clients(share, self._release_clients(share, now), now)
 
     def _update_states(self, now: float) -> None:
         for share in self._sort_shares(self._shares.values()):
@@ -90,24 +90,24 @@ class ClientAllocator:
             has_untried_clients = share.client_count + usable_count >= share.descriptor.min_updates
             share.update_state(self._can_reach_minimum(share), has_untried_clients, now)
             if others and share.state is AllocationState.TIMED_OUT and previous_state is not share.state:
-                self._release_stalled_clients(share)
+                self._release_stalled_clients(share, now)
 
     def _can_reach_minimum(self, share: JobShare) -> bool:
         surplus_count = sum(item.surplus_counts[share.job_id] for item in self._shares.values())
         return share.client_count + surplus_count >= share.descriptor.min_updates
 
-    def _release_stalled_clients(self, share: JobShare) -> None:
+    def _release_stalled_clients(self, share: JobShare, now: float) -> None:
         """They fill the job's share, so it gets other clients only without them. Idle ones need no share."""
-        if share.present_count - share.demand.stalled_count < share.descriptor.min_updates:
+        if share.lacks_working_clients:
             clients = share.job.list_held_clients()
             stalled_ids = {client.client_id for client in clients if client.status is ClientStatus.STALLED}
             share.failed_ids |= stalled_ids
-            self._withdraw_clients(share, stalled_ids)
+            self._withdraw_clients(share, stalled_ids, now)
 
-    def _withdraw_clients(self, share: JobShare, client_ids: Set[str]) -> None:
+    def _withdraw_clients(self, share: JobShare, client_ids: Set[str], now: float) -> None:
         for client_id in sorted(client_ids):
             share.job.withdraw_client(client_id)
-        share.refresh_demand()
+        share.refresh_demand(now)
 
     def _release_clients(self, donor: JobShare, now: float) -> set[str]:
         """Return the donor's clients on which other jobs have a stronger claim, and expect them there."""

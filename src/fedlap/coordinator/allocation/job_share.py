@@ -27,6 +27,7 @@ _SHORTAGE_TIMEOUT_PERIODS, _MIN_SHORTAGE_TIMEOUT_SECONDS = 4, 30.0
 
 @dataclass(frozen=True, kw_only=True)
 class JobDemand:
+    latest_version: int
     cohort_size: int
     present_count: int
     """The invited clients that check in."""
@@ -70,6 +71,7 @@ class AllocatedJob(Protocol):
 class JobShare:
     def __init__(self, descriptor: JobDescriptor, submitted_at: float, job: AllocatedJob, now: float) -> None:
         self.job_id, self.descriptor, self.job = descriptor.job_id, descriptor, job
+        self.state = AllocationState.RUNNING
         self.demand = job.get_demand()
         self.present_count = self.demand.present_count
         """Also counts the invitations since `demand` was read."""
@@ -86,14 +88,15 @@ class JobShare:
         self.surplus_counts = Counter[str]()
         """The part of `usable_counts` that this job would release."""
         self._submitted_at = submitted_at
-        self._timeout_count = 0
+        self._timeout_count = self._extension_count = 0
+        """The expiries of the commit timeout since the latest commit, and how often they lengthened it."""
         self._window_count: int | None = None
         """`client_count` at the start of the current window. None before the first."""
         self._window_gain = math.inf
         """The idle clients that it gained, or could have had, in the previous window."""
-        self._peak_count = 0
+        self._peak_count = self.present_count
         """The most clients since the latest transition or commit."""
-        self._enter_state(AllocationState.RUNNING, now)
+        self._since = self._progress_at = self._viable_at = self._retry_at = now
 
     @property
     def client_count(self) -> int:
@@ -101,9 +104,9 @@ class JobShare:
 
     @property
     def commit_timeout_seconds(self) -> float:
-        """It grows with each expiry, so that any slow load or step eventually fits."""
+        """It grows once other clients are no remedy, so that any slow load or step eventually fits."""
         seconds = max(_COMMIT_TIMEOUT_PERIODS * self.demand.period_seconds, _MIN_COMMIT_TIMEOUT_SECONDS)
-        return (self.descriptor.spec.commit_timeout_seconds or seconds) * (1 + self._timeout_count)
+        return (self.descriptor.spec.commit_timeout_seconds or seconds) * (1 + self._extension_count)
 
     def create_claim(self, window_count: float = 0.0) -> Claim:
         """Count as the job's the idle clients that it can expect within `window_count` windows."""
@@ -128,8 +131,14 @@ class JobShare:
     def holds_client(self, client_id: str) -> bool:
         return client_id in self.job.member_ids or self.job.has_client(client_id)
 
-    def refresh_demand(self) -> None:
-        self.demand = self.job.get_demand()
+    @property
+    def lacks_working_clients(self) -> bool:
+        return self.present_count - self.demand.stalled_count < self.descriptor.min_updates
+
+    def refresh_demand(self, now: float) -> None:
+        previous_version, self.demand = self.demand.latest_version, self.job.get_demand()
+        if self.demand.latest_version > previous_version:
+            self.record_commit(now)
         self.present_count = self.demand.present_count
 
     def add_incoming_client(self) -> None:
@@ -144,7 +153,7 @@ class JobShare:
         self._window_count, self.spare_ids = self.client_count, set()
 
     def record_commit(self, now: float) -> None:
-        self._timeout_count, self.failed_ids = 0, set()
+        self._timeout_count, self._extension_count, self.failed_ids = 0, 0, set()
         self._enter_state(AllocationState.RUNNING, now)
 
     def update_state(self, can_reach_minimum: bool, has_untried_clients: bool, now: float) -> None:
@@ -158,6 +167,7 @@ class JobShare:
             case AllocationState.WAITING if can_reach_minimum:
                 self._enter_state(AllocationState.RUNNING, now)
             case AllocationState.WAITING if not has_untried_clients or now > self._since + timeout_seconds:
+                self._extension_count += bool(self.failed_ids)
                 self.failed_ids.clear()
 
     def _apply_timeouts(self, can_reach_minimum: bool, now: float) -> None:
@@ -177,9 +187,12 @@ class JobShare:
         elif now > self._progress_at + timeout_seconds:
             self._enter_state(AllocationState.TIMED_OUT, now)
             self._timeout_count, self._retry_at = self._timeout_count + 1, now + timeout_seconds / 2
+            has_few_stalled = 0 < self.demand.stalled_count < self.descriptor.min_updates
+            self._extension_count += not (has_few_stalled and self.lacks_working_clients)
 
     def _enter_state(self, state: AllocationState, now: float) -> None:
+        if state is not self.state:
+            self.usable_counts, self.surplus_counts, self.replacement_count = Counter(), Counter(), 0
         self.state = state
         self._since = self._progress_at = self._viable_at = self._retry_at = now
         self._peak_count = self.client_count
-        self.usable_counts, self.surplus_counts, self.replacement_count = Counter(), Counter(), 0

@@ -119,6 +119,7 @@ class Scheduler:
     def get_demand(self) -> JobDemand:
         invitations = self.invitations
         return JobDemand(
+            latest_version=invitations.latest_version,
             cohort_size=invitations.cohort_size,
             present_count=invitations.present_count,
             stalled_count=invitations.stalled_count,
