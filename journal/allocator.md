@@ -20,9 +20,12 @@ The reviewer's prototype had ten rules. It protected the healthy job, but three 
 | No exchange | A donor invites idle clients that only it can use, which turns its own into a surplus | Narrow eligibility needs it, and so do clients that fail in one job. The donor's minimum never depends on it |
 | A timeout releases everything | Only the stalled clients, and those that a running job needs | A job that runs alone, or among idle clients, must not restart a slow load |
 | A restarted job claims its share | Only its minimum, until it commits | With several faulty jobs, a viable one waited over 600 s in one deterministic seed. The gain was not measured by itself |
-| A fixed timeout | It grows by its first value with each expiry | Any slow step fits eventually. Doubling would let a search through the clients take exponential time |
+| A fixed timeout | It grows by its first value, unless the job can try other clients in place of a few stalled ones | Any slow step fits eventually |
 | A donor releases for every vacancy | Not for what idle clients will fill before a released one could arrive | Otherwise every new job shrinks the others' cohorts, also in a million phones |
 | The phone kills its trainer | A client opens no other job until its trainer's call has returned | A custom trainer is an object in the caller's process |
+
+Two first guesses failed the deterministic test in which three of six clients hang in one job, which must finish within 400 s with a timeout of 60 s.
+Lengthening the timeout at every expiry needed 540 s for three attempts. Forgetting the failed clients at any commit repeated the search, because an open round had committed with the updates of earlier attempts.
 
 ## Hung trainers
 

@@ -61,6 +61,7 @@ Jobs that must time out declare `commit_timeout_seconds = 60`, the former timeou
 | `cannot_commit[key_holders]`, `takes_its_clients_back_after_the_outage` | They needed a plain job that runs without key holders. Now `keeps_its_clients_through_an_outage_of_the_key_holders` |
 | `replaces_faulty_idle_clients` | It needed preemption, so the other job has one more client |
 | `moves_while_its_cohort_is_recorded` | A timeout moves the clients instead of a priority, so it has 120 s instead of 60 |
+| `upload_gains_no_byte` | It called the real `receive_body`, which the simulated network cannot serve for a body of several packets. It now calls the simulation's |
 | `first_has_invited_all_clients` | Stricter: no withdrawal from either job |
 | The two tests of incomplete evaluations | The training job is paused first, because the evaluation needs its minimum |
 

@@ -15,6 +15,7 @@ from fedlap.protocol.errors import NotFoundError
 from fedlap.protocol.job import JobSpec
 from fedlap.protocol.operator_messages import JobSubmission
 from fedlap.runtime.key_holders import KeyHolderClient
+from fedlap.transport import request_body
 from fedlap.transport.server import get_identity
 from fedlap.transport.tls.connection import STALL_TIMEOUT_SECONDS
 from tests.deterministic.clients import VirtualTimeLearner
@@ -400,12 +401,12 @@ def test_a_job_keeps_its_clients_during_an_upload_that_saturates_its_link(withdr
 
 
 def test_a_job_whose_upload_gains_no_byte_gives_up_its_clients(monkeypatch):
-    async def receive_body(request, *arguments, receive_body=upload_service.receive_body):
+    async def receive_body(request, *arguments):
         if is_stalled and get_identity(request).subject == "client-3":
             stalled_requests.append(request)
             await asyncio.sleep(STALL_TIMEOUT_SECONDS)
         else:
-            await receive_body(request, *arguments)
+            await request_body.receive_body(request, *arguments)
 
     async def run_schedule(cluster):
         nonlocal is_stalled

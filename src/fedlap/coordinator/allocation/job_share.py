@@ -90,6 +90,7 @@ class JobShare:
         self._submitted_at = submitted_at
         self._timeout_count = self._extension_count = 0
         """The expiries of the commit timeout since the latest commit, and how often they lengthened it."""
+        self._timeout_version = 0
         self._window_count: int | None = None
         """`client_count` at the start of the current window. None before the first."""
         self._window_gain = math.inf
@@ -153,7 +154,10 @@ class JobShare:
         self._window_count, self.spare_ids = self.client_count, set()
 
     def record_commit(self, now: float) -> None:
-        self._timeout_count, self._extension_count, self.failed_ids = 0, 0, set()
+        self._timeout_count = self._extension_count = 0
+        # The rounds that were open at a timeout can commit with the updates of clients that have left.
+        if self.demand.latest_version > self._timeout_version + self.descriptor.open_round_count:
+            self.failed_ids.clear()
         self._enter_state(AllocationState.RUNNING, now)
 
     def update_state(self, can_reach_minimum: bool, has_untried_clients: bool, now: float) -> None:
@@ -187,6 +191,7 @@ class JobShare:
         elif now > self._progress_at + timeout_seconds:
             self._enter_state(AllocationState.TIMED_OUT, now)
             self._timeout_count, self._retry_at = self._timeout_count + 1, now + timeout_seconds / 2
+            self._timeout_version = self.demand.latest_version
             has_few_stalled = 0 < self.demand.stalled_count < self.descriptor.min_updates
             self._extension_count += not (has_few_stalled and self.lacks_working_clients)
 
