@@ -40,6 +40,7 @@ from fedlap.transport.server import (
 CHECK_INS_PER_SECOND = 3000
 """What one real aggregator answers, from docs/performance.md."""
 MAX_BODY_BYTES = 64 * 2**20
+RESERVE_RATE, REPORT_FACTOR = 25, 4
 SAMPLED_IDLE_COUNT = 2000
 
 
@@ -146,7 +147,9 @@ class StubAggregator:
             self.entry_epochs[job_id] = message.epoch
         for job_id, client_ids in message.invited_ids.items():
             self.jobs[job_id].invite_clients(client_ids)
-        self._contact_credit += seconds * min(sum(message.check_in_demand.values()), CHECK_INS_PER_SECOND)
+        # As in IdleClients: each job and a reserve bring clients, and each report spends every job's token.
+        rates = [0.0, *message.check_in_demand.values()]
+        self._contact_credit += seconds * min(sum(rates) + RESERVE_RATE, REPORT_FACTOR * max(rates))
         contact_count, self._contact_credit = divmod(self._contact_credit, 1)
         contacts = tuple(create_first_contact() for _ in range(int(contact_count) * shared.has_idle_clients))
         max_count, reports = math.ceil(CHECK_INS_PER_SECOND * seconds), {}
