@@ -19,11 +19,12 @@ from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.codec.ring import get_word_dtype
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol import seal_messages as seal
-from fedlap.protocol.announcements import AnnouncedJob, ClientReport
+from fedlap.protocol.announcements import AnnouncedJob, CheckInBatch, ClientReport
 from fedlap.protocol.device_messages import AggregatorAddress, CheckIn
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.fleet_messages import FleetSnapshot
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job_clients import JobClients
 from fedlap.protocol.manifest import Contribution
 from fedlap.runtime.link_probe import create_probe_route, create_sample_route
 from fedlap.runtime.node import open_node
@@ -42,20 +43,26 @@ CHECK_INS_PER_SECOND = 3000
 MAX_BODY_BYTES = 64 * 2**20
 RESERVE_RATE, REPORT_FACTOR = 25, 4
 SAMPLED_IDLE_COUNT = 2000
+RETAINED_ENTRY_COUNT = 16
 
 
 class LazyAnnouncement(msgspec.Struct):
+    leader_seconds: float = 0.0
     jobs: dict[str, msgspec.Raw] = {}
 
 
-class LazyRequest(msgspec.Struct):
-    epoch: int
-    view: messages.ClusterView | None = None
+class LazyUpdate(msgspec.Struct):
     announcement: LazyAnnouncement | None = None
     needs_fleet_snapshot: bool = False
     invited_ids: dict[str, tuple[str, ...]] = {}
     check_in_demand: dict[str, float] = {}
-    cursors: dict[str, dict[int, int]] = {}
+
+
+class LazyRequest(msgspec.Struct):
+    epoch: int
+    uploads: messages.UploadQuery
+    check_ins: LazyUpdate
+    record: messages.RecordUpdate | None = None
 
 
 class EntryHeader(msgspec.Struct):
@@ -73,19 +80,21 @@ class SharedState:
         """By epoch."""
         self.descriptors: dict[str, JobDescriptor] = {}
         self.mirrors: dict[str, JobMirror] = {}
-        self._positions: dict[str, tuple[int, int]] = {}
+        self._recent_mirrors: dict[str, dict[tuple[int, int], JobMirror]] = collections.defaultdict(dict)
+        """By job, epoch and entry number."""
 
-    def decode_entry(self, job_id: str, epoch: int, raw: msgspec.Raw) -> JobMirror:
-        position = epoch, msgspec.json.decode(raw, type=EntryHeader).number
-        if self._positions.get(job_id, (0, 0)) < position:
-            job, now = msgspec.json.decode(raw, type=AnnouncedJob), time.monotonic()
-            member_ids = {item.round: set(item.client_ids) for item in job.rounds}
-            deadlines = {item.round: now + (item.deadline_seconds or math.inf) for item in job.rounds}
-            invited_ids = set(job.unassigned_ids).union(*member_ids.values())
-            self.mirrors[job_id] = JobMirror(job, member_ids, invited_ids, deadlines)
-            self._positions[job_id] = position
+    def decode_entry(self, job_id: str, epoch: int, announcement: LazyAnnouncement) -> JobMirror:
+        raw, mirrors = announcement.jobs[job_id], self._recent_mirrors[job_id]
+        if (position := (epoch, msgspec.json.decode(raw, type=EntryHeader).number)) not in mirrors:
+            job = msgspec.json.decode(raw, type=AnnouncedJob)
+            created_at = time.monotonic() - announcement.leader_seconds + job.leader_seconds
+            deadlines = {item.round: created_at + (item.deadline_seconds or math.inf) for item in job.rounds}
+            base = mirrors[epoch, job.base_number].clients if job.base_number else JobClients()
+            self.mirrors[job_id] = mirrors[position] = JobMirror(job, base.apply_entry(job), deadlines)
+            for key in list(mirrors)[:-RETAINED_ENTRY_COUNT]:
+                del mirrors[key]
             self.counts["entries"] += 1
-        return self.mirrors[job_id]
+        return mirrors[position]
 
 
 def create_first_contact() -> ClientReport:
@@ -137,18 +146,19 @@ class StubAggregator:
         body, shared = await read_body(request, MAX_BODY_BYTES), self._shared
         message, now = msgspec.json.decode(body, type=LazyRequest), time.monotonic()
         seconds, self._exchanged_at = min(now - self._exchanged_at, 1.0), now
-        for job_id, view in message.view.jobs.items() if message.view else ():
+        for job_id, view in message.record.view.jobs.items() if message.record else ():
             self.jobs.setdefault(job_id, StubClients(job_id, shared.train_seconds))
             if job_id not in shared.descriptors:
                 data = await self._coordinators.read_blob(view.descriptor_digest)
                 shared.descriptors[job_id] = decode_message(data, JobDescriptor)
-        for job_id, raw in message.announcement.jobs.items() if message.announcement else ():
-            self.jobs[job_id].adopt_entry(shared.decode_entry(job_id, message.epoch, raw))
+        update = message.check_ins
+        for job_id in update.announcement.jobs if update.announcement else ():
+            self.jobs[job_id].adopt_entry(shared.decode_entry(job_id, message.epoch, update.announcement))
             self.entry_epochs[job_id] = message.epoch
-        for job_id, client_ids in message.invited_ids.items():
+        for job_id, client_ids in update.invited_ids.items():
             self.jobs[job_id].invite_clients(client_ids)
         # As in IdleClients: each job and a reserve bring clients, and each report spends every job's token.
-        rates = [0.0, *message.check_in_demand.values()]
+        rates = [0.0, *update.check_in_demand.values()]
         self._contact_credit += seconds * min(sum(rates) + RESERVE_RATE, REPORT_FACTOR * max(rates))
         contact_count, self._contact_credit = divmod(self._contact_credit, 1)
         contacts = tuple(create_first_contact() for _ in range(int(contact_count) * shared.has_idle_clients))
@@ -156,19 +166,19 @@ class StubAggregator:
         for job_id, job in self.jobs.items():
             if items := job.pop_reports(max_count, now):
                 reports[job_id], max_count = items, max_count - len(items)
-        if message.epoch != self._epoch or message.needs_fleet_snapshot:
+        if message.epoch != self._epoch or update.needs_fleet_snapshot:
             reports = self._inherited_reports
         self._epoch, shared.leader_ids[message.epoch] = message.epoch, get_identity(request).subject
         progress = {
-            job_id: job.create_progress(message.cursors.get(job_id, {}), now)
+            job_id: job.create_progress(message.uploads.cursors.get(job_id, {}), now)
             for job_id, job in self.jobs.items()
             if job.arrivals
         }
         reply = messages.ExchangeReply(
             messages.AggregatorStatus(self._incarnation, progress, spool_limit_bytes=2**44),
-            reports,
-            contacts,
-            fleet_snapshot=self._snapshot if message.needs_fleet_snapshot else None,
+            CheckInBatch(
+                reports, contacts, fleet_snapshot=self._snapshot if update.needs_fleet_snapshot else None
+            ),
         )
         response = create_compressed_response(request, reply)
         shared.counts.update(exchanges=1, reports=sum(map(len, reports.values())) + len(contacts))
@@ -191,7 +201,7 @@ class StubAggregator:
     async def _handle_select(self, request: web.Request) -> web.Response:
         message = await read_message(request, seal.SelectRequest, MAX_BODY_BYTES)
         self._selection_sizes[message.label] = message.selection_size
-        return create_response(seal.SelectReply())
+        return create_response()
 
     async def _handle_reduce(self, request: web.Request) -> web.Response:
         message = await read_message(request, seal.RangeRequest)

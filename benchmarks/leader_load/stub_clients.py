@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol.announcements import AnnouncedJob, ClientReport
 from fedlap.protocol.device_messages import CheckIn, PaceReport
+from fedlap.protocol.job_clients import JobClients
 from fedlap.protocol.privacy import BudgetReport
 
 DELIVERY_SHARE = 0.92
@@ -28,9 +29,7 @@ class JobMirror:
     """A job's entry with its sets of clients. All stubs share it, so that it is decoded only once."""
 
     job: AnnouncedJob
-    member_ids: dict[int, set[str]]
-    """By round."""
-    invited_ids: set[str]
+    clients: JobClients
     deadlines: dict[int, float]
 
 
@@ -45,7 +44,7 @@ class StubClients:
 
     def __init__(self, job_id: str, train_seconds: float) -> None:
         self.job_id, self.train_seconds = job_id, train_seconds
-        self.mirror = JobMirror(AnnouncedJob(), {}, set(), {})
+        self.mirror = JobMirror(AnnouncedJob(), JobClients(), {})
         self.clients: dict[str, StubClient] = {}
         self.arrivals: dict[int, list[str]] = {}
         self._pending_ids: dict[int, list[str]] = {}
@@ -53,16 +52,16 @@ class StubClients:
 
     def adopt_entry(self, mirror: JobMirror) -> None:
         self.mirror = mirror
-        self.clients = {key: client for key, client in self.clients.items() if key in mirror.invited_ids}
+        self.clients = {key: client for key, client in self.clients.items() if mirror.clients.is_invited(key)}
         self._due_times = collections.OrderedDict.fromkeys(self.clients, 0.0)
-        self.arrivals = {number: self.arrivals.get(number, []) for number in mirror.member_ids}
+        self.arrivals = {number: self.arrivals.get(number, []) for number in mirror.clients.member_ids}
         self._pending_ids = {
             number: [
                 key
-                for key in (self.clients.keys() & member_ids).difference(self.arrivals[number])
+                for key in member_ids.intersection(self.clients).difference(self.arrivals[number])
                 if hash((key, number)) % 100 < 100 * DELIVERY_SHARE
             ]
-            for number, member_ids in mirror.member_ids.items()
+            for number, member_ids in mirror.clients.member_ids.items()
         }
 
     def invite_clients(self, client_ids: tuple[str, ...]) -> None:
@@ -80,7 +79,7 @@ class StubClients:
 
     def create_report(self, client_id: str, is_inherited: bool = False) -> ClientReport:
         client = self.clients[client_id]
-        numbers = [number for number, ids in self.mirror.member_ids.items() if client_id in ids]
+        numbers = [number for number, ids in self.mirror.clients.member_ids.items() if client_id in ids]
         pace = PaceReport(numbers[0], self.train_seconds * client.speed, 0.5) if numbers else None
         check_in = CheckIn(
             job_id=self.job_id,

@@ -47,13 +47,14 @@ async def exchange_reports(leader, epoch=1, invited_ids=(), **announced):
         jobs={job_id: AnnouncedJob(**fields)},
         failure_timeout_seconds=fields.get("stall_timeout_seconds", 10.0),
     )
-    return await leader.exchange_messages(
+    reply = await leader.exchange_messages(
         leader.urls[0],
         epoch=epoch,
         announcement=announcement if announced else None,
         is_takeover=not announced,
         invited_ids={job_id: invited_ids},
     )
+    return reply.check_ins
 
 
 def list_reports(reply):

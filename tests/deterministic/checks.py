@@ -22,6 +22,7 @@ from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as key_holder_api
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.job import JobDescriptor
+from fedlap.protocol.job_clients import JobClients
 from fedlap.protocol.node_messages import EXCHANGE_PATH
 from fedlap.protocol.operator_messages import JOB_ACTION_PATH, JOB_PATH
 from fedlap.protocol.seal_messages import FREEZE_PATH
@@ -71,7 +72,7 @@ class Checker:
         self._mask_sums = {}
         self._outcomes = []
         self._draw_secrets = {}
-        self._member_ids = defaultdict(dict)
+        self._entries, self._job_clients = defaultdict(dict), {}
         """By (aggregator, epoch) and job."""
 
     def report(self, promise, message):
@@ -351,17 +352,20 @@ class Checker:
 
     def _check_invitations(self, request):
         """An earlier entry may still list an unassigned client that has left. The later entry wins."""
-        member_ids, client_ids = self._member_ids[get_current_host(), request.epoch], []
-        for job_id in member_ids.keys() - request.view.jobs.keys() if request.view else ():
-            del member_ids[job_id]
-        for job_id, job in request.announcement.jobs.items() if request.announcement else ():
-            member_ids[job_id] = set()
-            if job.state == "running":
-                member_ids[job_id] = {key for item in job.rounds for key in item.client_ids} - {
-                    *job.uninvited_ids
-                }
-                client_ids += job.unassigned_ids
-        client_ids += itertools.chain(*member_ids.values())
+        entries, announcement = (
+            self._entries[get_current_host(), request.epoch],
+            request.check_ins.announcement,
+        )
+        for job_id in entries.keys() - request.record.view.jobs.keys() if request.record else ():
+            del entries[job_id]
+        for job_id, job in announcement.jobs.items() if announcement else ():
+            base = self._job_clients.get((request.epoch, job_id, job.base_number), JobClients())
+            self._job_clients[request.epoch, job_id, job.number] = clients = base.apply_entry(job)
+            entries[job_id] = job.number, clients if job.state == "running" else JobClients()
+        latest_number, client_ids = max((number for number, _ in entries.values()), default=0), []
+        for number, clients in entries.values():
+            client_ids += set().union(*clients.member_ids.values()) - clients.uninvited_ids
+            client_ids += clients.unassigned_ids if number == latest_number else ()
         if len(set(client_ids)) < len(client_ids):
             self.report("one job", f"a client is invited to two jobs: {sorted(client_ids)}")
 

@@ -30,7 +30,7 @@ from fedlap.key_holder.server import run_key_holder
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol import node_messages as messages
 from fedlap.protocol import seal_messages as seals
-from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, Announcement
+from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, Announcement, CheckInUpdate
 from fedlap.protocol.device_messages import (
     TICKET_HEADER,
     UPLOAD_LENGTH_HEADER,
@@ -197,13 +197,27 @@ class ScriptedLeader:
     async def post_message(self, url: str, path: str, message: object, reply_type: type | None = None):
         return await self.node.http.request_json("POST", url + path, message, reply_type, timeout_seconds=120)
 
-    async def exchange_messages(self, url: str, **fields: object) -> messages.ExchangeReply:
+    async def exchange_messages(
+        self,
+        url: str,
+        *,
+        epoch=None,
+        number=None,
+        view=None,
+        cursors=(),
+        merges=(),
+        **check_in_fields: object,
+    ) -> messages.ExchangeReply:
         async with self._exchange_locks[url]:
             request = messages.ExchangeRequest(
-                **{"epoch": self.epoch, "number": next(self.message_numbers)} | fields
+                epoch=self.epoch if epoch is None else epoch,
+                number=next(self.message_numbers) if number is None else number,
+                record=view and messages.RecordUpdate(view),
+                uploads=messages.UploadQuery(dict(cursors), dict(merges)),
+                check_ins=CheckInUpdate(**check_in_fields),
             )
             reply = await self.post_message(url, messages.EXCHANGE_PATH, request, messages.ExchangeReply)
-            if request.view is not None:
+            if view is not None:
                 # The aggregators run on this host, so they share its monotonic clock.
                 await self.post_message(url, LIST_PATH, ListUpdate(lease=Lease(time.monotonic(), 86_400)))
             return reply

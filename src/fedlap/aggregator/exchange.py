@@ -79,25 +79,23 @@ class ExchangeService:
                 raise FencedError(f"request {position} does not follow request {self._highest}")
             self._highest = position
             self._deletion_time = received_at + _MAX_LEADERLESS_SECONDS
-            if message.view is not None:
+            if message.record is not None:
                 # The sender is running and holds every blob that the view names.
                 self._coordinators.prefer_coordinator(get_identity(request).subject)
-                self._coordinators.offer_blobs(message.blobs)
-                await self._state.apply_view(message.view)
-            for job_id, merge in message.merges.items():
+                self._coordinators.offer_blobs(message.record.blobs)
+                await self._state.apply_view(message.record.view)
+            for job_id, merge in message.uploads.merges.items():
                 if (open_round := self._state.get_round(job_id, merge.round)) is not None:
                     open_round.drop_duplicates(merge.duplicate_ids)
                     open_round.request_merge(merge.client_ids)
-            job_reports, first_contacts, idle_count = self._check_ins.exchange_reports(message, received_at)
+            batch = self._check_ins.exchange_reports(message.check_ins, message.epoch, received_at)
             for job_id, replies in self._check_ins.invitations.jobs.items():
                 if session := self._state.sessions.get(job_id):
                     session.quota.is_running = replies.job.state == "running"
                     numbers = [item.round for item in replies.job.rounds if item.deadline_seconds is not None]
                     session.quota.record_deadline(max(numbers, default=0), replies.get_last_deadline())
-            sample = self._check_ins.fleet_sample
-            snapshot = sample.create_snapshot(time.monotonic()) if message.needs_fleet_snapshot else None
             status = replace(
-                self._state.get_status(message.cursors),
+                self._state.get_status(message.uploads.cursors),
                 disk_problem=self._disk.problem or self._state.spool.find_damage_problem(),
                 is_disk_hung=self._disk.is_hung,
                 coordinator_problem=self._coordinators.find_problem(),
@@ -105,15 +103,4 @@ class ExchangeService:
                 key_holder_problem=self._key_holders.problem,
                 unix_seconds=time.time(),
             )
-            return create_compressed_response(
-                request,
-                ExchangeReply(
-                    status,
-                    job_reports,
-                    first_contacts,
-                    idle_count,
-                    fleet_snapshot=snapshot,
-                    unadopted_job_ids=self._check_ins.invitations.unadopted_job_ids,
-                    contacts=self._check_ins.pop_contacts(),
-                ),
-            )
+            return create_compressed_response(request, ExchangeReply(status, batch))

@@ -27,6 +27,7 @@ from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, ClientReport, JobState
 from fedlap.protocol.errors import FedlapError
+from fedlap.protocol.job_clients import JobClients
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.replication.storage.pin_scope import hold_pins
@@ -37,6 +38,8 @@ logger = logging.getLogger(__name__)
 
 _POLLS_PER_STALL_TIMEOUT = 30
 _MAX_POLL_SECONDS = 0.1
+# Until a round's end is near, its progress is read this often, within the limit in seconds.
+_READINGS_PER_ROUND, _MAX_READING_INTERVAL_SECONDS = 240, 0.5
 _COST_RETRY_SECONDS = 1.0
 
 
@@ -57,7 +60,8 @@ class JobRunner:
         self._sealer = sealer
         self._find_outage = find_outage
         self._key_holders = key_holders
-        self._progress_count = -1
+        self._tracked_number = 0
+        """The newest round whose progress has been read."""
         self._last_step_seconds: dict[str, float] = {}
         self._load = AggregatorLoad(self.job.timing, chain.descriptor.spec.clients_per_round)
         self.feedback = FeedbackCollector(chain.descriptor)
@@ -81,13 +85,8 @@ class JobRunner:
         return self._job_state == "running"
 
     @property
-    def weights(self) -> Mapping[str, float]:
-        """They change with a version or a cohort, so that they cause no announcement of their own."""
-        return self._load.weights
-
-    @property
     def poll_seconds(self) -> float:
-        """The interval of the exchanges with an aggregator, and of the decisions."""
+        """The interval of the decisions while one may be due."""
         timeout_seconds = min(
             self._pool.timeout_seconds,
             max(
@@ -96,6 +95,12 @@ class JobRunner:
             ),
         )
         return min(timeout_seconds / _POLLS_PER_STALL_TIMEOUT, _MAX_POLL_SECONDS)
+
+    @property
+    def progress_interval_seconds(self) -> float:
+        """The interval at which the deliveries must be read."""
+        seconds = (self.scheduler.invitations.period_seconds or 0.0) / _READINGS_PER_ROUND
+        return max(self.poll_seconds, min(seconds, _MAX_READING_INTERVAL_SECONDS))
 
     async def run(self, allocator: ClientAllocator) -> None:
         """Run rounds until the job leaves the phase "running". `allocator` must have the job."""
@@ -143,15 +148,17 @@ class JobRunner:
             self.announce_change()
         return invited_ids
 
-    def create_announcement(self) -> AnnouncedJob:
+    def create_announcement(self) -> tuple[AnnouncedJob, JobClients]:
+        """Return the job's entry, and the clients that it still lacks."""
         invitations, now = self.scheduler.invitations, get_time()
-        return AnnouncedJob(
+        entry = AnnouncedJob(
+            leader_seconds=now,
             state=self._job_state,
             latest_version=self.chain.latest_version,
             rounds=tuple(
                 AnnouncedRound(
                     item.number,
-                    item.client_ids,
+                    (),
                     item.deadline and item.deadline - now,
                     item.transfer_seconds,
                     self._limit_stripes(item),
@@ -160,13 +167,13 @@ class JobRunner:
                 for item in self.scheduler.open_rounds
                 if self._job_state != "ended"
             ),
-            unassigned_ids=tuple(invitations.list_unassigned_ids()),
-            uninvited_ids=tuple(self._uninvited_ids),
-            aggregator_weights=dict(self.weights),
+            aggregator_weights=dict(self._load.weights),
             fleet_rates=self.scheduler.plan.rates if self.scheduler.plan else None,
             stall_timeout_seconds=invitations.stall_timeout_seconds,
             report_interval_seconds=invitations.report_interval_seconds,
         )
+        member_ids = {item.round: invitations.clients.member_ids[item.round] for item in entry.rounds}
+        return entry, JobClients(member_ids, invitations.list_unassigned_ids(), set(self._uninvited_ids))
 
     def _get_reduced_budget(self, open_round: RoundMachine) -> int | None:
         step_budget = self.scheduler.step_budgets[open_round.number]
@@ -210,15 +217,16 @@ class JobRunner:
             if has_new_deadline or any(announced_limits.get(key) != limit for key, limit in limits.items()):
                 announced_limits = limits
                 self.announce_change()
-            await asyncio.sleep(self.poll_seconds)
+            await asyncio.sleep(self.progress_interval_seconds)
 
     def _report_progress(self) -> None:
         now = get_time()
-        if self._progress_count != self._pool.progress_count:
-            self._progress_count = self._pool.progress_count
-            for open_round in self.scheduler.open_rounds:
-                progress = self._pool.get_progress(self.job_id, open_round.number)
-                self.scheduler.record_progress(open_round, progress, now)
+        for item in self.scheduler.open_rounds:
+            progress = self._pool.pop_progress(
+                self.job_id, item.number, is_first=item.number > self._tracked_number
+            )
+            self._tracked_number = max(self._tracked_number, item.number)
+            self.scheduler.record_progress(item, progress, now)
         self.incomplete_round = self._find_incomplete_round()
         self.scheduler.record_outage(self._find_outage() or self._find_storage_outage(), now)
 
@@ -257,7 +265,15 @@ class JobRunner:
                     await self._open_first_rounds()
                 case CohortChange() as change:
                     await self._record_cohorts(change)
-            await asyncio.sleep(self.poll_seconds / 2)
+            await asyncio.sleep(self._compute_decision_seconds())
+
+    def _compute_decision_seconds(self) -> float:
+        """Return the time until the next decision. Long before a deadline, none is urgent."""
+        min_seconds, seconds = self.poll_seconds / 2, self.progress_interval_seconds
+        for oldest in self.scheduler.open_rounds[:1]:
+            if seconds > 2 * min_seconds and oldest.phase == "collecting" and oldest.deadline is not None:
+                return min(max(oldest.deadline - get_time(), min_seconds), seconds)
+        return min_seconds
 
     async def _open_first_rounds(self) -> None:
         """Decide again, once the key holders' ledger has limited the budgets that the clients report."""

@@ -11,7 +11,7 @@ from fedlap.coordinator.allocation.job_share import HeldClient, JobDemand
 from fedlap.coordinator.clock import get_time
 from fedlap.coordinator.job_runner import JobRunner
 from fedlap.coordinator.state.local_blobs import LocalBlobs
-from fedlap.coordinator.state.service_state import JobRecord, pause_for_failure, start_queued_jobs
+from fedlap.coordinator.state.service_state import pause_for_failure, start_queued_jobs
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.errors import ConflictError, UnavailableError
@@ -61,10 +61,14 @@ class JobSupervisor:
         """Return why the job has no runner."""
         return None if job_id in self.runners else self._failures.get(job_id)
 
-    def is_unannounceable(self, job: JobRecord) -> bool:
-        """Return whether the view must omit the job, so that aggregators release its clients."""
-        failure = self.get_failure(job.job_id)
-        return failure is not None and (failure.is_unreadable or job.phase != "running")
+    def list_unannounceable_ids(self) -> list[str]:
+        """Return the jobs that the view must omit, so that aggregators release their clients."""
+        return [
+            job_id
+            for job_id, failure in self._failures.items()
+            if job_id not in self.runners
+            and (failure.is_unreadable or job_id not in self._store.state.list_running_ids())
+        ]
 
     @contextlib.contextmanager
     def contain_errors(self, job_id: str) -> Iterator[None]:

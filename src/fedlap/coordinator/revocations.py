@@ -81,6 +81,10 @@ class ClusterRevocations(RevocationOwner):
         urls = {address.node_id: address.url for address in self._pool.registry.list_addresses()}
         return {**dict.fromkeys(self._store.state.aggregator_urls), **super()._list_urls(), **urls}
 
+    def _find_url(self, node_id: str) -> str | None:
+        address = self._pool.registry.get_address(node_id)
+        return address.url if address else super()._find_url(node_id)
+
     def _create_lease(self, node_id: str, start_time: float) -> Lease:
         seconds = compute_lease_seconds(0.0 if node_id in self._replica_urls else self._pool.timeout_seconds)
         state = self._store.state

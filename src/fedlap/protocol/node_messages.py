@@ -5,11 +5,10 @@ Whatever concerns a job is keyed by its id.
 
 import msgspec
 
-from fedlap.protocol.announcements import Announcement, ClientReport
+from fedlap.protocol.announcements import CheckInBatch, CheckInUpdate
 from fedlap.protocol.cdn import CdnSettings
 from fedlap.protocol.device_messages import AggregatorAddress
 from fedlap.protocol.encoding import Digest, Identifier, Message
-from fedlap.protocol.fleet_messages import ClientContact, FleetSnapshot
 from fedlap.protocol.log import LogReference
 
 # Served by every coordinator.
@@ -133,41 +132,35 @@ class AddressNotice(Message, frozen=True):
     url: str
 
 
-class ExchangeRequest(Message, frozen=True, kw_only=True):
-    """An aggregator refuses an (epoch, number) that is not its highest. It applies the view first."""
+class RecordUpdate(Message, frozen=True):
+    """The part of an exchange's request that has the committed state."""
 
-    epoch: int
-    number: int
-    lineage_id: str = ""
-    """An aggregator that has followed another lineage first discards all of its state."""
-    view: ClusterView | None = None
-    """Sent until the aggregator has acknowledged it, like `announcement`."""
+    view: ClusterView
     blobs: tuple[bytes, ...] = ()
     """Small blobs that `view` names, which spares the aggregator their download."""
-    announcement: Announcement | None = None
-    is_takeover: bool = False
-    """Report the clients that a former leader invited."""
-    needs_fleet_snapshot: bool = False
-    """The leader has had no reply since its election, or since it lost this aggregator."""
-    invited_ids: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
-    """The clients of the previous reply that are invited, of those that awaited a decision."""
-    check_in_demand: dict[str, float] = msgspec.field(default_factory=dict)
-    """Per running job, the check-ins per second of eligible idle clients that it needs here."""
+
+
+class UploadQuery(Message, frozen=True):
+    """The part of an exchange's request for whatever holds the updates. AggregatorStatus answers it."""
+
     cursors: dict[str, dict[int, int]] = msgspec.field(default_factory=dict)
     """Per job and round, how many entries of the arrival order the leader already has."""
     merges: dict[str, MergeRequest] = msgspec.field(default_factory=dict)
 
 
+class ExchangeRequest(Message, frozen=True, kw_only=True):
+    """An aggregator refuses an (epoch, number) that is not its highest. It applies the parts in order."""
+
+    epoch: int
+    number: int
+    lineage_id: str = ""
+    """An aggregator that has followed another lineage first discards all of its state."""
+    record: RecordUpdate | None = None
+    """Sent until the aggregator has acknowledged it."""
+    uploads: UploadQuery = msgspec.field(default_factory=UploadQuery)
+    check_ins: CheckInUpdate = msgspec.field(default_factory=CheckInUpdate)
+
+
 class ExchangeReply(Message, frozen=True):
     status: AggregatorStatus
-    job_reports: dict[str, list[ClientReport]] = msgspec.field(default_factory=dict)
-    """Of the clients that are invited to a job, or whose check-in describes it."""
-    first_contacts: tuple[ClientReport, ...] = ()
-    """Of the other clients, which any job may invite."""
-    idle_count: int = 0
-    """Uninvited clients that are due to return to this aggregator."""
-    contacts: tuple[ClientContact, ...] = ()
-    """Since the previous reply."""
-    fleet_snapshot: FleetSnapshot | None = None
-    unadopted_job_ids: frozenset[str] = frozenset()
-    """The jobs of the request's announcement whose view is not loaded. The leader sends them again."""
+    check_ins: CheckInBatch

@@ -14,7 +14,7 @@ from fedlap.protocol.eligibility import is_eligible
 from fedlap.protocol.job import JobSpec
 
 # Check-ins per second, class and aggregator. Each costs a TLS handshake.
-_MIN_JOB_RATE, _MAX_JOB_RATE = 1.0, 200.0
+_MIN_JOB_RATE, _MAX_JOB_RATE = 1.0, 1000.0
 # Check-ins per second of all aggregators together, among which the next job finds its first clients.
 # Clients that wait cannot be recalled, so this rate sets the time until that job's first round.
 _RESERVE_RATE = 500.0

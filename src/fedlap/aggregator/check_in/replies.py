@@ -11,6 +11,7 @@ from fedlap.protocol.device_messages import (
     JobAnnouncement,
     Ticket,
 )
+from fedlap.protocol.job_clients import JobClients
 from fedlap.protocol.manifest import ManifestChain
 
 
@@ -46,19 +47,24 @@ def create_uninvited_reply(
 class ReplyBuilder:
     """Answers the clients of one job."""
 
-    def __init__(self, announcement: Announcement, chain: ManifestChain, received_at: float) -> None:
-        """`chain` holds at least the announced version."""
+    def __init__(
+        self,
+        announcement: Announcement,
+        chain: ManifestChain,
+        received_at: float,
+        base: "ReplyBuilder | None" = None,
+    ) -> None:
+        """`chain` holds at least the announced version. `base` has the entry's base, if it names one."""
         self.descriptor, self.job_id = chain.descriptor, chain.descriptor.job_id
         self.job = announcement.jobs[self.job_id]
-        self.epoch = announcement.position.epoch
-        self.state_tag = f"{self.epoch}.{self.job.number or announcement.number}"
+        self.epoch, self.number = announcement.position.epoch, self.job.number or announcement.number
+        self.state_tag = f"{self.epoch}.{self.number}"
+        self.clients: JobClients = (base.clients if base else JobClients()).apply_entry(self.job)
+        self.released_ids: set[str] = set()
+        """The clients that have given up their invitation here, since this entry."""
         self.adopt_header(announcement)
         self._chain = chain
-        self._received_at = received_at
-        self._cohort_indices = {
-            item.round: {client_id: index for index, client_id in enumerate(item.client_ids)}
-            for item in self.job.rounds
-        }
+        self._created_at = received_at - (announcement.leader_seconds - self.job.leader_seconds)
 
     def adopt_header(self, announcement: Announcement) -> None:
         """Take everything but the job's entry from `announcement`."""
@@ -72,18 +78,13 @@ class ReplyBuilder:
             for item in announcement.aggregators
         )
 
-    def list_invited_ids(self) -> set[str]:
-        if self.job.state != "running":
-            return set()
-        return set(self.job.unassigned_ids).union(*self._cohort_indices.values()) - set(
-            self.job.uninvited_ids
-        )
+    def is_invited(self, client_id: str) -> bool:
+        is_listed = self.job.state == "running" and self.clients.is_invited(client_id)
+        return is_listed and client_id not in self.released_ids
 
     def get_last_deadline(self) -> float:
         """Return the monotonic time by which the uploads of all announced rounds are due."""
-        return self._received_at + max(
-            (item.deadline_seconds or 0.0 for item in self.job.rounds), default=0.0
-        )
+        return self._created_at + max((item.deadline_seconds or 0.0 for item in self.job.rounds), default=0.0)
 
     def normalise_check_in(self, check_in: CheckIn) -> CheckIn:
         """Return a first contact in place of a check-in about another job, whose obstacles are that job's."""
@@ -107,11 +108,11 @@ class ReplyBuilder:
         )
 
     def has_round(self, round_number: int) -> bool:
-        return round_number in self._cohort_indices
+        return round_number in self.clients.member_ids
 
     def find_ticket(self, client_id: str, round_number: int) -> Ticket | None:
         """Return the terms of the client's assignment to an announced round, if it has one."""
-        if client_id not in self._cohort_indices[round_number]:
+        if client_id not in self.clients.member_ids[round_number]:
             return None
         job = self._chain.descriptor
         base_digest = self._chain.digests[job.get_base_version(round_number)]
@@ -128,7 +129,7 @@ class ReplyBuilder:
                 ticket=ticket.encode(),
                 deadline_seconds=None
                 if item.deadline_seconds is None
-                else round(self._received_at + item.deadline_seconds - now, 3),
+                else round(self._created_at + item.deadline_seconds - now, 3),
                 transfer_seconds=item.transfer_seconds,
                 max_stripes=item.max_stripes,
                 step_count=item.step_count,

@@ -16,7 +16,7 @@ from fedlap.aggregator.check_in.invitations import Invitations
 from fedlap.aggregator.check_in.replies import ReplyBuilder, create_uninvited_reply, describe_job
 from fedlap.aggregator.load import RequestAdmission
 from fedlap.aggregator.state import VIEW_WAIT_SECONDS, AggregatorState
-from fedlap.protocol.announcements import Announcement, ClientReport
+from fedlap.protocol.announcements import Announcement, CheckInBatch, CheckInUpdate, ClientReport
 from fedlap.protocol.device_messages import (
     CHECK_IN_PATH,
     MAX_CHECK_IN_SIZE_BYTES,
@@ -28,7 +28,6 @@ from fedlap.protocol.eligibility import is_eligible
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import ForbiddenError, UnavailableError
 from fedlap.protocol.fleet_messages import ClientContact
-from fedlap.protocol.node_messages import ExchangeRequest
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.security.signed_urls import create_cdn_access
 from fedlap.security.tokens import Identity, RejectedTokenError
@@ -142,10 +141,6 @@ class CheckInService:
         if role == "device":
             self._record_contact(ClientContact(client_id, token_id, rejection=error.reason_code))
 
-    def pop_contacts(self) -> tuple[ClientContact, ...]:
-        contacts, self._contacts = self._contacts, {}
-        return tuple(contacts.values())
-
     async def answer_check_in(self, client_id: str, token_id: str, request: CheckIn) -> CheckInReply:
         await self._exchanged.wait_until(lambda: self.invitations.announcement, _DECISION_TIMEOUT_SECONDS)
         self._require_announcement()
@@ -167,20 +162,17 @@ class CheckInService:
             client_id, request
         )
 
-    def exchange_reports(
-        self, request: ExchangeRequest, received_at: float
-    ) -> tuple[dict[str, list[ClientReport]], tuple[ClientReport, ...], int]:
-        """Return the job_reports, first_contacts and idle_count of the ExchangeReply."""
+    def exchange_reports(self, update: CheckInUpdate, epoch: int, received_at: float) -> CheckInBatch:
         catalogs = {item.job.job_id: item for item in self._state.list_viewed_catalogs()}
-        for job_id in sorted(self.invitations.apply_request(request, catalogs, received_at)):
+        for job_id in sorted(self.invitations.apply_update(update, epoch, catalogs, received_at)):
             self._announced.pop(job_id, ChangeSignal()).notify()
-        if request.announcement is not None:
-            aggregators = request.announcement.aggregators
+        if update.announcement is not None:
+            aggregators = update.announcement.aggregators
             self._has_sites = len({item.site for item in aggregators}) > 1
             self._state.aggregator_count = sum(not item.is_draining for item in aggregators)
         self._idle_clients.set_demand(
             {
-                job_id: (replies.descriptor.spec, request.check_in_demand.get(job_id, 0.0))
+                job_id: (replies.descriptor.spec, update.check_in_demand.get(job_id, 0.0))
                 for job_id, replies in self.invitations.jobs.items()
                 if replies.job.state == "running"
             },
@@ -189,11 +181,15 @@ class CheckInService:
         self._exchanged_at = now = time.monotonic()
         self._batch_count += 1
         self._exchanged.notify()
-        reports = self.invitations.pop_reports(request, now)
-        return (
-            {job_id: items for job_id, items in reports.items() if job_id is not None},
-            tuple(reports.get(None, ())),
-            self._idle_clients.count_waiting_clients(now),
+        reports = self.invitations.pop_reports(epoch, update.is_takeover, now)
+        contacts, self._contacts = self._contacts, {}
+        return CheckInBatch(
+            job_reports={job_id: items for job_id, items in reports.items() if job_id is not None},
+            first_contacts=tuple(reports.get(None, ())),
+            idle_count=self._idle_clients.count_waiting_clients(now),
+            contacts=tuple(contacts.values()),
+            fleet_snapshot=self.fleet_sample.create_snapshot(now) if update.needs_fleet_snapshot else None,
+            unadopted_job_ids=self.invitations.unadopted_job_ids,
         )
 
     def _is_entry_awaited(self, job_id: str) -> bool:

@@ -20,6 +20,8 @@ class ExchangeLatencies:
         self._peak_seconds: dict[str, float] = {}
         self.latest_seconds: dict[str, float] = {}
         """By aggregator that answers, the duration of its latest exchange."""
+        self._fastest_id: str | None = None
+        """The one of `latest_seconds` with the lowest peak."""
         self._round_trip_seconds: dict[str, float] = {}
         """By other site: its shortest exchange, which no congestion or load prolongs."""
 
@@ -36,14 +38,20 @@ class ExchangeLatencies:
         previous_seconds = _PEAK_DECAY_FACTOR * self._peak_seconds.get(node_id, 0.0)
         self._peak_seconds[node_id] = max(duration_seconds, previous_seconds)
         self.latest_seconds[node_id] = duration_seconds
+        if self._fastest_id is None or self._fastest_id == node_id:
+            self._fastest_id = self._find_fastest_id()
+        elif self._peak_seconds[node_id] < self._peak_seconds[self._fastest_id]:
+            self._fastest_id = node_id
 
     def record_failure(self, node_id: str) -> None:
         self.latest_seconds.pop(node_id, None)
+        self._fastest_id = self._find_fastest_id()
 
     def compute_min_timeout(self, node_id: str = "") -> float:
         """Follow the fastest aggregator besides `node_id` that answers, else the peak of `node_id` itself."""
-        peak_seconds = min(
-            (self._peak_seconds[key] for key in self.latest_seconds.keys() - {node_id}),
-            default=self._peak_seconds.get(node_id, 0.0),
-        )
-        return min(_TIMEOUT_FACTOR * peak_seconds, _MAX_TIMEOUT_SECONDS)
+        other_id = self._find_fastest_id(node_id) if node_id == self._fastest_id else self._fastest_id
+        return min(_TIMEOUT_FACTOR * self._peak_seconds.get(other_id or node_id, 0.0), _MAX_TIMEOUT_SECONDS)
+
+    def _find_fastest_id(self, excluded_id: str = "") -> str | None:
+        node_ids = (key for key in self.latest_seconds if key != excluded_id)
+        return min(node_ids, key=self._peak_seconds.__getitem__, default=None)

@@ -39,6 +39,8 @@ class LiveAggregator:
     """`status.transferred_bytes` of its first answer."""
     arrivals: dict[tuple[str, int], list[str]] = dataclasses.field(default_factory=dict)
     """By job id and round, in the order of status.rounds."""
+    check_delay_seconds: float = 0.0
+    """The longest of any round in `status`."""
     merging_ids: set[str] = dataclasses.field(default_factory=set)
     """The clients of the MergeRequests that `status` does not yet reflect."""
     lost: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
@@ -46,10 +48,6 @@ class LiveAggregator:
     @property
     def update_count(self) -> int:
         return sum(map(len, self.arrivals.values()))
-
-    @property
-    def check_delay_seconds(self) -> float:
-        return max((progress.check_delay_seconds for progress in self.status.rounds), default=0.0)
 
     def list_held_job_ids(self) -> tuple[str, ...]:
         delivered_ids = {job_id for (job_id, _), client_ids in self.arrivals.items() if client_ids}
@@ -67,6 +65,20 @@ class Eviction:
     incarnation: str
     """A restart ends the eviction."""
     reason: str
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
+class Membership:
+    """What follows from all aggregators' addresses and states. It is computed once per change of those."""
+
+    live: Mapping[str, LiveAggregator]
+    accepting: Mapping[str, LiveAggregator]
+    """The live aggregators that are not draining."""
+    leaving_ids: frozenset[str]
+    draining_ids: frozenset[str]
+    addresses: tuple[AggregatorAddress, ...]
+    job_incarnations: Mapping[str, dict[str, str]]
+    """By job and node id, those that differ from the aggregator's own."""
 
 
 class IncompleteRound(NamedTuple):
@@ -104,8 +116,10 @@ class AggregatorPool:
         """The cluster's failure timeout."""
         self.timed_job_ids: set[str] = set()
         """The jobs whose periods have set it."""
-        self.progress_count = 0
-        """Increases whenever the deliveries or the live aggregators may have changed."""
+        self._membership: Membership | None = None
+        self._membership_sources: object = None
+        self._new_arrivals: dict[tuple[str, int], list[str]] = {}
+        """By job id and round, the arrivals since the last pop_progress. A loss removes the list."""
         self.changed = ChangeSignal()
         """Notified when the aggregators must be told of a change."""
 
@@ -115,9 +129,18 @@ class AggregatorPool:
         return self._fleet_sample
 
     @property
-    def live(self) -> dict[str, LiveAggregator]:
+    def membership(self) -> Membership:
+        state = self._store.state
+        sources = state.aggregator_urls, state.draining_node_ids, self.registry.change_count
+        if self._membership is None or sources != self._membership_sources:
+            self._membership = self._create_membership()
+        self._membership_sources = sources
+        return self._membership
+
+    @property
+    def live(self) -> Mapping[str, LiveAggregator]:
         """The aggregators that clients are told of, and whose updates count."""
-        return {node_id: item for node_id, item in self.connected.items() if node_id not in self.evictions}
+        return self.membership.live
 
     @property
     def request_timeout_seconds(self) -> float:
@@ -125,17 +148,12 @@ class AggregatorPool:
         return max(self.timeout_seconds, self.latencies.compute_min_timeout())
 
     @property
-    def draining_ids(self) -> set[str]:
+    def draining_ids(self) -> frozenset[str]:
         """The aggregators to which clients send new uploads last."""
-        return self._leaving_ids | {key for key, item in self.connected.items() if item.status.is_disk_hung}
+        return self.membership.draining_ids
 
     @property
-    def _leaving_ids(self) -> set[str]:
-        stopping_ids = {node_id for node_id, item in self.connected.items() if item.status.is_stopping}
-        return stopping_ids.union(self._store.state.draining_node_ids)
-
-    @property
-    def draining_or_full_ids(self) -> set[str]:
+    def draining_or_full_ids(self) -> frozenset[str]:
         """The aggregators that cannot replace an evicted one. A full spool counts only if no merge helps."""
         return self.draining_ids | {
             node_id
@@ -157,26 +175,32 @@ class AggregatorPool:
         addresses = (self.registry.get_address(key, max_age_seconds) for key in sorted(self._unheard_ids))
         return list(filter(None, addresses))
 
-    def list_addresses(self) -> tuple[AggregatorAddress, ...]:
-        draining_ids, shares = self.draining_ids, self._compute_site_shares()
-        return tuple(
+    def _create_membership(self) -> Membership:
+        connected, drained_ids = self.connected.items(), self._store.state.draining_node_ids
+        live = {node_id: item for node_id, item in connected if node_id not in self.evictions}
+        leaving_ids = frozenset(key for key, item in connected if item.status.is_stopping).union(drained_ids)
+        draining_ids = leaving_ids.union(key for key, item in connected if item.status.is_disk_hung)
+        accepting = {node_id: item for node_id, item in live.items() if node_id not in draining_ids}
+        shares, job_incarnations = self._compute_site_shares(accepting), dict[str, dict[str, str]]()
+        for node_id, item in live.items():
+            for job_id, incarnation in _get_job_incarnations(item.status).items():
+                job_incarnations.setdefault(job_id, {})[node_id] = incarnation
+        addresses = tuple(
             replace(
                 item.address, is_draining=key in draining_ids, site_share=shares.get(item.address.site, 1.0)
             )
-            for key, item in sorted(self.live.items())
+            for key, item in sorted(live.items())
         )
+        return Membership(live, accepting, leaving_ids, draining_ids, addresses, job_incarnations)
 
-    def _compute_site_shares(self) -> dict[str, float]:
+    def _compute_site_shares(self, accepting: Mapping[str, LiveAggregator]) -> dict[str, float]:
         """Return, by site, the share of its aggregators that take uploads. Drained ones do not count."""
         state = self._store.state
         known_ids = state.aggregator_urls.keys() - state.draining_node_ids
         addresses = (self.registry.get_address(node_id, math.inf) for node_id in known_ids)
         known_counts = Counter(item.site for item in addresses if item and item.site)
-        counts = Counter(item.address.site for item in self._list_accepting().values())
+        counts = Counter(item.address.site for item in accepting.values())
         return {site: min(counts[site] / count, 1.0) for site, count in known_counts.items()}
-
-    def list_incarnations(self, job_id: str) -> dict[str, str]:
-        return {node_id: item.status.get_incarnation(job_id) for node_id, item in self.live.items()}
 
     def list_health(
         self, configured_peers: Iterable[PeerConfig] | None = None
@@ -193,7 +217,7 @@ class AggregatorPool:
         return tuple(
             self._get_health(node_id, url)
             for node_id, url in sorted(urls.items())
-            if node_id not in self._leaving_ids or self.registry.get_address(node_id)
+            if node_id not in self.membership.leaving_ids or self.registry.get_address(node_id)
         )
 
     def list_unchecked_ids(self) -> list[str]:
@@ -202,7 +226,7 @@ class AggregatorPool:
 
     def list_spool_limits(self, job_id: str) -> list[int]:
         """Return the job's spool quotas at the aggregators that take uploads, or else at all that answer."""
-        statuses = (item.status for item in (self._list_accepting() or self.connected).values())
+        statuses = (item.status for item in (self.membership.accepting or self.connected).values())
         no_rounds = JobProgress(())
         return [
             item.jobs.get(job_id, no_rounds).spool_limit_bytes or item.spool_limit_bytes for item in statuses
@@ -222,6 +246,8 @@ class AggregatorPool:
 
     def assign_merges(self, node_id: str, rounds: Iterable[IncompleteRound]) -> dict[str, MergeRequest]:
         """Return how `node_id` frees its full spool."""
+        if node_id not in self.live or self.live[node_id].status.storage_problem is None:
+            return {}
         # An aggregator that was just dropped may return with merged updates.
         if any(time.monotonic() < item + self.timeout_seconds for item in self._loss_times.values()):
             return {}
@@ -247,16 +273,20 @@ class AggregatorPool:
         self.connected[node_id].merging_ids |= held_ids - foreign_ids
         return MergeRequest(number, held_ids - foreign_ids, held_ids & foreign_ids)
 
-    def get_progress(self, job_id: str, round_number: int) -> ProgressReported:
+    def pop_progress(self, job_id: str, round_number: int, *, is_first: bool) -> ProgressReported:
+        """Return only the deliveries since the previous call, unless this is the first or some were lost."""
+        key = job_id, round_number
         entries = [
             (item, entry) for _, item, entry in self._list_rounds(job_id) if entry.round == round_number
         ]
+        new_ids, self._new_arrivals[key] = None if is_first else self._new_arrivals.get(key), []
         return ProgressReported(
-            set().union(*(item.arrivals[job_id, round_number] for item, _ in entries)),
+            set().union(*(item.arrivals[key] for item, _ in entries)) if new_ids is None else set(new_ids),
             sum(entry.active_upload_count for _, entry in entries),
             max((entry.selection_size for _, entry in entries), default=0),
             self._loss_count + self._job_loss_counts[job_id],
             bool(self._unheard_ids) and round_number <= self._inherited_rounds.get(job_id, 0),
+            is_incremental=new_ids is not None,
         )
 
     def sample_load(self, job_id: str, load: AggregatorLoad, now: float) -> None:
@@ -288,17 +318,12 @@ class AggregatorPool:
             item = self.connected[node_id] = LiveAggregator(
                 address, status, self.answered_at, self.answered_at, status.transferred_bytes
             )
+            self._membership = None
             if node_id in self.evictions and self.evictions[node_id].incarnation != status.incarnation:
                 self.readmit_aggregator(node_id)
-        arrivals, item.arrivals = item.arrivals, {}
-        self.progress_count += status.jobs != item.status.jobs or not arrivals
-        for job_id, job in status.jobs.items():
-            # The request's cursors counted dropped updates, so the next request asks for all arrivals.
-            has_loss = status.get_incarnation(job_id) != item.status.get_incarnation(job_id)
-            self._job_loss_counts[job_id] += has_loss
-            for entry in job.rounds:
-                client_ids = [*arrivals.get((job_id, entry.round), ()), *entry.new_client_ids]
-                item.arrivals[job_id, entry.round] = [] if has_loss else client_ids
+        if _get_membership_fields(status) != _get_membership_fields(item.status):
+            self._membership = None
+        self._record_arrivals(item, status, is_live=node_id not in self.evictions)
         if self.answered_at > item.answered_at + self.timeout_seconds / 2:
             item.silent_at = self.answered_at
         item.status, item.merging_ids, item.answered_at = status, set(), self.answered_at
@@ -329,17 +354,39 @@ class AggregatorPool:
             logger.info("aggregator %s is readmitted", node_id)
             self._record_change()
 
-    def _record_change(self) -> None:
-        self.progress_count += 1
-        self.changed.notify()
+    def _record_arrivals(self, item: LiveAggregator, status: AggregatorStatus, *, is_live: bool) -> None:
+        previous, item.arrivals, item.check_delay_seconds = item.arrivals, {}, 0.0
+        for job_id, job in status.jobs.items():
+            # The request's cursors counted dropped updates, so the next request asks for all arrivals.
+            if has_loss := status.get_incarnation(job_id) != item.status.get_incarnation(job_id):
+                self._job_loss_counts[job_id] += 1
+                self._discard_new_arrivals(job_id)
+            for entry in job.rounds:
+                key = job_id, entry.round
+                client_ids = item.arrivals[key] = previous.pop(key, [])
+                if has_loss:
+                    client_ids.clear()
+                elif entry.new_client_ids:
+                    client_ids += entry.new_client_ids
+                    if is_live and key in self._new_arrivals:
+                        self._new_arrivals[key] += entry.new_client_ids
+                if entry.check_delay_seconds > item.check_delay_seconds:
+                    item.check_delay_seconds = entry.check_delay_seconds
+        for key in previous:
+            self._new_arrivals.pop(key, None)
 
-    def _list_accepting(self) -> dict[str, LiveAggregator]:
-        draining_ids = self.draining_ids
-        return {node_id: item for node_id, item in self.live.items() if node_id not in draining_ids}
+    def _discard_new_arrivals(self, job_id: str) -> None:
+        for key in [key for key in self._new_arrivals if key[0] == job_id]:
+            del self._new_arrivals[key]
+
+    def _record_change(self) -> None:
+        self._membership = None
+        self._new_arrivals.clear()
+        self.changed.notify()
 
     def _list_storage_problems(self, incomplete: IncompleteRound) -> dict[str, JobProgress]:
         """Return the problem of each aggregator, or nothing if one of them can still store an update."""
-        accepting = self._list_accepting()
+        accepting = self.membership.accepting
         problems = self._select_problems(accepting, incomplete)
         return problems if len(problems) == len(accepting) else {}
 
@@ -366,12 +413,13 @@ class AggregatorPool:
             url=url,
             site=address.site if (address := self.registry.get_address(node_id, math.inf)) else "",
             is_live=aggregator is not None and eviction is None,
-            is_draining=node_id in self._leaving_ids,
+            is_draining=node_id in self.membership.leaving_ids,
             held_update_count=aggregator.update_count if aggregator else 0,
             spool_bytes=aggregator.status.spool_bytes if aggregator else 0,
             held_job_ids=aggregator.list_held_job_ids() if aggregator else (),
             eviction_reason=eviction.reason if eviction else None,
-            is_check_overdue=node_id in self.list_unchecked_ids(),
+            is_check_overdue=node_id in self.live
+            and self.live[node_id].check_delay_seconds > self.timeout_seconds,
             storage_problem=aggregator.status.storage_problem if aggregator else None,
             disk_problem=aggregator.status.disk_problem if aggregator else None,
             coordinator_problem=aggregator.status.coordinator_problem if aggregator else None,
@@ -380,3 +428,11 @@ class AggregatorPool:
             key_holder_problem=aggregator.status.key_holder_problem if aggregator else None,
             unix_seconds=aggregator.estimate_unix_seconds() if aggregator else None,
         )
+
+
+def _get_job_incarnations(status: AggregatorStatus) -> dict[str, str]:
+    return {job_id: job.incarnation for job_id, job in status.jobs.items() if job.incarnation}
+
+
+def _get_membership_fields(status: AggregatorStatus) -> object:
+    return status.is_stopping, status.is_disk_hung, _get_job_incarnations(status)

@@ -23,12 +23,14 @@ class AggregatorRegistry:
         self._entries: dict[str, tuple[Registration, float]] = {}
         self._started_at = time.monotonic()
         self.changed = ChangeSignal()
+        self.change_count = 0
 
     def register_aggregator(self, registration: Registration) -> None:
         node_id = registration.address.node_id
         is_new = registration.address != self.get_address(node_id)
         self._entries[node_id] = (registration, time.monotonic())
         if is_new:
+            self.change_count += 1
             self.changed.notify()
 
     def is_revoked(self, node_id: str) -> bool:

@@ -153,6 +153,10 @@ class Invitations:
         return len(self.clients) - self.absent_count
 
     @property
+    def has_vacancies(self) -> bool:
+        return sum(self._capacities.values()) < self.cohort_size or self._sample_count > 0
+
+    @property
     def round_seconds(self) -> float:
         return self.period_seconds or UNMEASURED_SECONDS
 

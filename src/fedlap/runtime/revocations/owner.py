@@ -98,6 +98,9 @@ class RevocationOwner(abc.ABC):
         """Return every node that may have a lease, with None if its address is unknown."""
         return {**dict.fromkeys(self._sessions), **self._replica_urls}
 
+    def _find_url(self, node_id: str) -> str | None:
+        return self._replica_urls.get(node_id)
+
     def _create_lease(self, node_id: str, start_time: float) -> api.Lease:
         return api.Lease(start_time, compute_lease_seconds())
 
@@ -257,7 +260,7 @@ class RevocationOwner(abc.ABC):
             await self._answered.wait_for_change(min(end_time, timeout_time) - now)
 
     async def _serve_node(self, node_id: str, session: _Session) -> None:
-        while url := self._list_urls().get(node_id):
+        while url := self._find_url(node_id):
             sent = self._version, session.next_renewal
             try:
                 if await self._send_update(node_id, url, session):
