@@ -247,3 +247,12 @@ def test_a_new_leader_extends_no_round_before_distant_aggregators_can_answer(del
         progress = events.ProgressReported(set(machine.client_ids[:count]), has_unknown_losses=True)
         machine.handle_event(progress, now)
         assert machine.decide_action(now) == action
+
+
+@pytest.mark.parametrize(("withdrawn_count", "expected"), [(5, "wait"), (6, "seal")])
+def test_a_round_without_a_deadline_does_not_wait_for_members_that_have_withdrawn(withdrawn_count, expected):
+    machine = events.RoundMachine(create_job()[0], 1, 0.0, 10.0, is_sealed=False)
+    machine.handle_event(events.CohortRecorded(tuple(f"client-{index}" for index in range(11))), 0.0)
+    machine.handle_event(events.ClientsClassified(set(), set(machine.client_ids[-withdrawn_count:])), 100.0)
+    report_progress(machine, 5, now=100.0)
+    assert machine.decide_action(101.0) == expected

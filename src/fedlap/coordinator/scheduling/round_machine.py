@@ -327,13 +327,12 @@ class RoundMachine:
         if self._awaits_only_absent_members(now):
             return self._start_seal(now)
         if self.plan is None or self.deadline is None:
-            # Too few clients report their pace. The others get as long again as min_updates took.
+            # Too few clients report their pace. Those that remain get as long again as min_updates took.
             seconds = max(self._min_reached_at - self._oldest_since, self._period_seconds)
-            return (
-                self._wait_for_deadline(now)
-                if now < self._min_reached_at + seconds
-                else self._start_seal(now)
+            is_awaited = (
+                now < self._min_reached_at + seconds and not self._missing_ids <= self._clients.withdrawn_ids
             )
+            return self._wait_for_deadline(now) if is_awaited else self._start_seal(now)
         is_shortened = False
         if self.phase == "extended":
             # A long extension was for a client that the round needed. It needs none now.
