@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation.masking.envelope import certify_envelope_key
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import Download, PendingUpdate, RoundPlan

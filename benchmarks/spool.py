@@ -13,8 +13,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fedlap.aggregation.masking.envelope import certify_envelope_key
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.aggregator.upload.accumulator import create_segments
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload

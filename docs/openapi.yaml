@@ -693,9 +693,6 @@ components:
           items: {type: integer}
         learning_rate: {type: number}
         min_updates: {type: integer}
-        max_update_rms: {type: number}
-        max_update_magnitude: {type: number}
-        max_update_weight: {type: integer}
         origin:
           anyOf:
           - {type: string}
@@ -724,8 +721,7 @@ components:
             items: {type: number}
           default: []
         nonce: {type: string}
-      required: [job_id, spec, layout, schedule, learning_rate, min_updates, max_update_rms, max_update_magnitude,
-        max_update_weight]
+      required: [job_id, spec, layout, schedule, learning_rate, min_updates]
     JobSpec:
       description: The settings of a job. A client ignores the ones that a later release adds.
       type: object

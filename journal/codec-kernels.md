@@ -19,7 +19,7 @@ G parameters/s for 32 updates of 4M parameters, timed alternately, median (range
 | Plain Numba, 4 updates per pass | 6.3 (5.9-6.6) | 7.9 (7.6-8.5) | 8.2 (7.3-8.6) |
 | LLVM vector code, 4 updates per pass | 7.2 (7.1-7.7) | 9.9 (9.2-10.4) | 9.4 (8.6-10.1) |
 
-The last row ships, with a distance of 1,024 bytes. `experiments/codec/compare_fold_loops.py` keeps the
+The last row ships, with a distance of 1,024 bytes. `experiments/codec/compare_fold_loops.py` of commit 5ec8c67f keeps the
 plain loops; its last run gave 6.2, 7.5 and 10.8 for one per pass, four per pass and the shipped fold. Every
 variant works through the accumulator in 512 KB chunks, which stay in the L2 cache while all updates pass.
 

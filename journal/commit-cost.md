@@ -69,7 +69,7 @@ Both are patches in `experiments/commit-cost/`.
 | Idea | Before | After |
 |---|---|---|
 | `overlap-source-read`: start the reduce while the master copy is read. The leader's commit time, median of rounds 2-4 of `large_blocks` with 9 phones and 4 aggregators | 3.45, 3.14, 4.70 s | 3.97, 3.01, 3.25 s |
-| `flush-last-batch`: fold incomplete batches before the seal. `data_path --download-ratio 0`, seal time | 3.06, 3.57, 3.19 s | 3.25, 3.13, 3.15 s |
+| `flush-last-batch` (in commit 5ec8c67f): fold incomplete batches before the seal. `data_path --download-ratio 0`, seal time | 3.06, 3.57, 3.19 s | 3.25, 3.13, 3.15 s |
 | The same: CPU seconds of the seal | 2.45, 2.63, 2.64 | 2.14, 2.19, 2.16 |
 | The same: CPU seconds per update | 0.460, 0.359, 0.368 | 0.479, 0.362, 0.382 |
 

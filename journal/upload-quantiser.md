@@ -3,7 +3,7 @@
 **Problem.** An upload must be about a quarter of a raw block, unbiased so that its noise averages out over
 the cohort, and foldable into integers without decoding to floats.
 
-**Method.** `experiments/codec/compare_quantisers.py`, on Gaussian synthetic updates and on 8 real updates
+**Method.** `experiments/codec/compare_quantisers.py` of commit 5ec8c67f, the last release with plain updates, on Gaussian synthetic updates and on 8 real updates
 of layer 15 (see [patch-coder.md](patch-coder.md)). Figures are squared error over squared norm. The last
 column averages 64 encodings of one update, so it exposes bias. No variant was run through a training job.
 

@@ -10,9 +10,8 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 
 from benchmarks.privacy.parties import Parties, plan_masking
-from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM, MaskedHeader
+from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM, InvalidUpdateError, MaskedHeader
 from fedlap.codec.stripes import get_block_values
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.job import JobSpec, create_descriptor
 from fedlap.protocol.layout import BlockLayout, ModelLayout
 from fedlap.protocol.privacy import FULL_NORM_FACTOR

@@ -14,10 +14,10 @@ from fedlap.aggregation.masking.masked_format import (
     PREFIX_SIZE_BYTES,
     MaskedHeader,
 )
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.masking.norm_check import MaskSketcher, UpdateSketcher
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.privacy.noise import generate_noise
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.key_holder.mask_sums import Mask, add_masks
 from fedlap.protocol.privacy import DEMO_POLICY, FULL_NORM_FACTOR

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from benchmarks.promise_check.enrolment import BOOTSTRAP_FILE_NAME, LIFETIME_SECONDS, enrol_device
 from benchmarks.promise_check.http_requests import CheckError, Requester, Upload, record_errors
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.job import JobDescriptor

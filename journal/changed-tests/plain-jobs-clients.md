@@ -39,6 +39,12 @@ Commit 5ec8c67f has every test and experiment that this page names as deleted. "
 | `rehearsal/test_job_keys.py`: `updates_that_aggregators_would_refuse_are_reported` | The encoder clips, so no honest update is refused |
 | `javascript/vectors.test.mjs`: the plain updates, their bias and their fold | No plain encoder. `levels are unbiased` covers the masked one |
 | `javascript/test_range_buckets.py` | No range check. The vectors and the jobs check the proof |
+| `codec/test_update.py` | No quantiser. `aggregation/test_masked.py`: `rounding_is_unbiased_for_values_far_below_one_level` and `norm_is_bounded_after_rounding_and_the_direction_is_kept` cover the masked rounding |
+| `codec/test_fold.py` | No fixed-point sums or weights. `aggregator/test_sums.py` and `test_arrival_fold.py` cover order, ranges and subtraction, and `aggregation/test_planning.py` that no cohort wraps the ring |
+| `codec/test_validator.py` | No server reads values. `aggregation/test_masked.py`: `validator_names_the_reason` covers the header, and `fuzzed_update_is_refused_for_any_split` replaces the fuzz test |
+| `codec/test_sum_packing.py` | Masked sums are sent as they are |
+| `codec/test_vectors.py`: `update_vector`; the fold in `fold_vector_produces_version_1`; the plain kernels in `test_warm_up.py` | No plain format. The step from a mean to version 1 stays, and its vector has moved to `manifest.json` |
+| `aggregation/test_statistics.py`: `a_plain_update_that_weighs_more_than_one_client_is_refused` | The norm proof bounds the statistics. The file's other plain cases now use a job without noise |
 
 ## The fix for answers after a change of job
 

@@ -10,9 +10,9 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.masking.envelope import certify_envelope_key
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import encode_message
@@ -32,7 +32,7 @@ blocks = tuple(BlockLayout(name, size, (TensorLayout(name, (1, size)),)) for nam
 job = create_descriptor("job", scenario.create_job_spec(), ModelLayout("synthetic", "bfloat16", 0.02, blocks))
 key = certify_envelope_key(Ed25519PrivateKey.generate(), "job", "42" * 32)
 job = add_masking(job, scenario.create_policy(), key)
-scheme, trained = create_scheme(job, "0" * 64), get_block_values(job, 0)
+scheme, trained = MaskedScheme(job, "0" * 64), get_block_values(job, 0)
 terms = UpdateTerms(round=1, base_digest="0" * 64)
 metadata = UpdateMetadata(terms=terms, width=scheme.widths[0], step_count=20, weight=1)
 is_sampled = size > MAX_SMALL_BLOCK_PARAMETERS

@@ -4,21 +4,24 @@ import zlib
 
 import numpy as np
 import pytest
+from hypothesis import assume, given, strategies
 from msgspec.structs import replace
 
 from fedlap.aggregation.masking.keystream import generate_normals, generate_words
 from fedlap.aggregation.masking.masked_format import (
     FIRST_VALUE_SUM,
     HEADER_SIZE_BYTES,
+    UPDATE_CHUNK_PARAMETERS,
+    InvalidUpdateError,
     MaskedHeader,
 )
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.privacy.noise import compute_max_norm, generate_noise
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.ring import centre_words
-from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS, InvalidUpdateError
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
+from tests.support.codec_inputs import FUZZ_SETTINGS, mutate_bytes
 from tests.support.masking import UPDATE_RMS, MaskedJob
 
 PRODUCTION = {
@@ -215,6 +218,24 @@ def test_validator_names_the_reason(offset, value, reason):
         for start in range(0, len(payload), 50):
             validator.feed(payload[start : start + 50])
     assert error.value.reason == reason
+
+
+FUZZED_JOB = MaskedJob(300)
+FUZZED_PAYLOAD = bytes(FUZZED_JOB.encode_update(np.zeros(300, np.float32))[0])
+
+
+@FUZZ_SETTINGS
+@given(mutate_bytes(FUZZED_PAYLOAD), strategies.integers(1, 2000))
+def test_fuzzed_update_is_refused_for_any_split(payload, piece_size):
+    assume(payload != FUZZED_PAYLOAD)
+    try:
+        validator = FUZZED_JOB.scheme.create_validator(FUZZED_JOB.create_metadata().terms, len(payload))
+        for start in range(0, len(payload), piece_size):
+            validator.feed(payload[start : start + piece_size])
+        validator.create_contribution("client", hash_update(payload))
+        assert not FUZZED_JOB.is_accepted(payload)
+    except InvalidInputError:
+        pass
 
 
 @pytest.mark.parametrize(

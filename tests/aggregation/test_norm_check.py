@@ -13,7 +13,12 @@ from fedlap.aggregation.evaluation.evaluation_sets import STATISTICS_SUMS
 from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, encode_statistics
 from fedlap.aggregation.masking import masked_encoder
 from fedlap.aggregation.masking.keystream import generate_words
-from fedlap.aggregation.masking.masked_format import FIRST_STATISTICS_SUM, PREFIX_SIZE_BYTES, MaskedHeader
+from fedlap.aggregation.masking.masked_format import (
+    FIRST_STATISTICS_SUM,
+    PREFIX_SIZE_BYTES,
+    InvalidUpdateError,
+    MaskedHeader,
+)
 from fedlap.aggregation.masking.norm_check import MaskSketcher, Prover, UpdateSketcher
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.aggregation.proof import norm_proof
@@ -22,7 +27,6 @@ from fedlap.aggregation.proof.norm_proof import PROOF_SIZE_BYTES, VERIFIER_SHARE
 from fedlap.aggregation.proof.polynomials import list_root_powers
 from fedlap.codec.field64 import MODULUS
 from fedlap.codec.ring import unpack_words
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.job import Comparison
 from fedlap.protocol.key_holder_messages import NormQuery, UploadHint

@@ -6,26 +6,20 @@ import math
 import numpy as np
 import pytest
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.evaluation.estimates import PooledStatistics
 from fedlap.aggregation.evaluation.statistics import (
     FIELD_COUNT,
     compute_statistics_deviation,
     decode_fields,
     encode_statistics,
-    is_single_client,
 )
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
-from fedlap.codec.update import HEADER_SIZE_BYTES, STATISTICS_SIZE_BYTES, InvalidUpdateError
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
-from tests.coordinator.jobs import PARAMETER_COUNT, create_unplanned_job
-from tests.support.masking import BASE_DIGEST, MaskedJob
+from tests.support.masking import MaskedJob
 from tests.support.statistics import sum_statistics
 
 LAST_ROUND = 40
 EXACT_JOBS = {
-    "plain": create_unplanned_job()[0],
     "masked": MaskedJob(rounds=LAST_ROUND, clients_per_round=5).descriptor,
 }
 EXTREME_VALUES = (-1e30, -0.3, 0.0, 0.77, 1e30, math.inf, math.nan)
@@ -64,11 +58,11 @@ def test_a_mean_needs_two_clients_and_a_gain_an_evaluation_round(job):
     assert not sum_statistics(job, LAST_ROUND - 1, [client] * 2).set_sums[0].evaluated_count
 
 
-def test_words_without_noise_fit_the_smallest_max_level_and_pass_as_one_client():
-    job = EXACT_JOBS["plain"]
+def test_words_without_noise_fit_the_smallest_max_level_and_count_one_client():
+    job = EXACT_JOBS["masked"]
     for statistics in EXTREME_STATISTICS:
         words = encode_statistics(job, LAST_ROUND, statistics)
-        assert abs(words).max() <= 8 and is_single_client(decode_fields(job, words))
+        assert abs(words).max() <= 8 and decode_fields(job, words).client_count == 1
 
 
 @pytest.mark.parametrize("cohort_size", [100, 2000, 20_000])
@@ -89,12 +83,12 @@ def test_the_noise_covers_exactly_the_largest_norm_of_the_words(cohort_size):
 @pytest.mark.parametrize(
     ("job", "client_count"),
     [
-        (EXACT_JOBS["plain"], 3),
+        (EXACT_JOBS["masked"], 3),
         (MaskedJob(rounds=LAST_ROUND).descriptor, 42),
         (plan_private_job(150, 150), 150),
         (plan_private_job(200, 2000), 200),
     ],
-    ids=["plain", "three sets", "noise", "noise and three sets"],
+    ids=["one set", "three sets", "noise", "noise and three sets"],
 )
 def test_the_interval_of_a_gain_holds_the_mean_of_the_population_19_times_in_20(job, client_count):
     generator, ratios, excess_variance = np.random.default_rng(0), [], 0
@@ -152,15 +146,3 @@ def test_noise_rarely_shows_a_loss_that_nobody_sent():
     job = plan_private_job(100, 1000)
     pools = [pool_round(job, [ClientStatistics()] * 100, seed=seed) for seed in range(100)]
     assert sum(bool(pool.estimate_train_loss() or pool.estimate_gain()) for pool in pools) <= 1
-
-
-@pytest.mark.parametrize("word_index", [0, 1, 9, 10, 14, 18, 19, 23, 26, 29, 30])
-@pytest.mark.parametrize("word", [100, -100])
-def test_a_plain_update_that_weighs_more_than_one_client_is_refused(word_index, word):
-    scheme, terms = create_scheme(EXACT_JOBS["plain"], ""), UpdateTerms(round=1, base_digest=BASE_DIGEST)
-    metadata = UpdateMetadata(terms=terms, width=2, step_count=1, weight=1)
-    payload = scheme.create_encoder(metadata, bytes(32)).encode_update(np.zeros(PARAMETER_COUNT, np.float32))
-    scheme.create_validator(terms, len(payload)).feed(payload)
-    payload[HEADER_SIZE_BYTES - STATISTICS_SIZE_BYTES + word_index] = word % 256
-    with pytest.raises(InvalidUpdateError, match="statistics"):
-        scheme.create_validator(terms, len(payload)).feed(payload)

@@ -3,7 +3,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking, describe_privacy
 from fedlap.aggregation.sizing.tuning import estimate_gain_nats, estimate_gain_share
 from fedlap.protocol.job import JobSpec, create_descriptor
@@ -35,7 +35,7 @@ def test_less_noise_gives_a_higher_rate_and_estimate_at_a_bounded_upload():
         assert compute_block_rate(first) < compute_block_rate(second)
         assert 0 < estimate_gain_share(first) < estimate_gain_share(second) < 1
     for job in jobs:
-        assert create_scheme(job, "0" * 64).compute_update_size(PARAMETER_COUNT, job.stripe_count) < 12e6
+        assert MaskedScheme(job, "0" * 64).compute_update_size(PARAMETER_COUNT, job.stripe_count) < 12e6
 
 
 @pytest.mark.parametrize(

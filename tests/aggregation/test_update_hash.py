@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
-from fedlap.aggregation.schemes.update_hash import UpdateHasher, hash_update
+from fedlap.aggregation.masking.update_hash import UpdateHasher, hash_update
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs" / "vectors" / "masked.json").read_text())["hashes"]
 

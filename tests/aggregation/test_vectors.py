@@ -27,11 +27,11 @@ from fedlap.aggregation.masking.envelope import (
 from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM, HEADER_SIZE_BYTES, MaskedHeader
 from fedlap.aggregation.masking.norm_check import MaskSketcher, Prover, UpdateSketcher
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.policy import find_policy_violation
 from fedlap.aggregation.proof.limits import compute_norm_limits, find_limit_violation
 from fedlap.aggregation.proof.sketch import Sketch
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.ring import get_word_dtype, pack_words
 from fedlap.codec.stripes import get_trained_values
 from fedlap.protocol.job import JobDescriptor

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.coordinator.aggregators.pool import LiveAggregator
 from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.coordinator.commit.selection import select_contributions

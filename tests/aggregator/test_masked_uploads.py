@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, compute_check_digest, get_sum_offset
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.proof.norm_proof import PROOF_SIZE_BYTES
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.envelopes import EnvelopeChecker

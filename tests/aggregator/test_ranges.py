@@ -6,8 +6,8 @@ import random
 import numpy as np
 import pytest
 
-from fedlap.aggregation.schemes.scheme import UpdateTerms
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.metadata import UpdateTerms
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregator.upload.spool import MAX_HELD_RANGES, Spool, SpooledUpload
 from fedlap.protocol.errors import InvalidInputError
 from tests.support.aggregators import start_stalled_upload

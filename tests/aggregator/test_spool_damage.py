@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, PROOF_SIZE_BYTES
-from fedlap.aggregation.schemes.update_hash import UpdateHasher
+from fedlap.aggregation.masking.update_hash import UpdateHasher
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.aggregator.upload.checksums import read_verified_leaves, select_covering_leaves
 from fedlap.protocol.errors import FencedError, InvalidInputError, UnavailableError

@@ -3,9 +3,9 @@ import random
 import numpy as np
 import pytest
 
-from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, encode_sums
-from fedlap.aggregation.schemes.scheme import UpdateTerms
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.metadata import UpdateTerms
+from fedlap.aggregation.masking.partial_sums import add_encoded_sums, encode_sums
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregator.upload.accumulator import FOLD_BATCH_SIZE, create_segments, plan_fold
 from fedlap.aggregator.upload.spool import Spool, SpooledUpload
 from fedlap.protocol.errors import InvalidInputError

@@ -10,7 +10,7 @@ import pytest
 
 from fedlap import failpoints
 from fedlap.aggregation.masking.masked_format import FULL_TIME_SHARE, MaskedHeader
-from fedlap.aggregation.schemes.scheme import UpdateTerms
+from fedlap.aggregation.masking.metadata import UpdateTerms
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
 from fedlap.aggregator.upload.accumulator import Segment
 from fedlap.protocol.device_messages import TICKET_HEADER, UPLOAD_LENGTH_HEADER

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.interfaces import (
     UNKNOWN_COST,

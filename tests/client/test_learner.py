@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import RoundPlan
 from fedlap.client.store.disk_store import DiskStore

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.client import events
 from fedlap.client.compute.payload import MemoryPayload
 from fedlap.client.interfaces import PendingUpdate

@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap import failpoints
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.client import ModelLoadError, events
 from fedlap.client.availability import PolledAvailability
 from fedlap.client.compute.payload import MemoryPayload

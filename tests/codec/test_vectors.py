@@ -7,12 +7,9 @@ import numpy as np
 import pytest
 from hypothesis import given, strategies
 
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.floats import convert_to_float32, round_to_bits
-from fedlap.codec.fold import compute_mean, fold_updates, get_fraction_bits
 from fedlap.codec.grid import Segment, round_to_revision
 from fedlap.codec.patch import apply_patch, encode_patch
-from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, UpdateValidator, encode_header
 from fedlap.coordinator.commit.version_builder import RevisionWriter, SourceRange
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
@@ -22,8 +19,8 @@ from tests.support import codec_reference
 from tests.support.codec_inputs import FUZZ_SETTINGS, mutate_bytes
 
 VECTOR_DIRECTORY = Path(__file__).parents[2] / "docs" / "vectors"
-UPDATES, PATCHES, MANIFESTS = (
-    json.loads((VECTOR_DIRECTORY / f"{name}.json").read_text()) for name in ("update", "patch", "manifest")
+PATCHES, MANIFESTS = (
+    json.loads((VECTOR_DIRECTORY / f"{name}.json").read_text()) for name in ("patch", "manifest")
 )
 JSON_VALUES = strategies.recursive(
     strategies.none()
@@ -51,34 +48,12 @@ def load_chain(manifest_count):
     return chain
 
 
-@parametrize_vectors(UPDATES["updates"])
-def test_update_vector(vector):
-    payload = bytes.fromhex(vector["payload"])
-    fields = vector | {"statistics": bytes.fromhex(vector["statistics_words"])}
-    header = UpdateHeader(**{name: fields[name] for name in UpdateHeader.__dataclass_fields__})
-    validator = UpdateValidator(
-        load_chain(0).descriptor, header.parameter_count, header.base_digest, len(payload), header.round
-    )
-    validator.feed(payload)
-    assert validator.finish() == header
-    assert encode_header(header) == payload[:HEADER_SIZE_BYTES]
-    assert hash_update(payload).digest == vector["digest"]
-    values = codec_reference.decode_update(payload)
-    assert values[:4] == vector["first_values"]
-    assert compute_digest(np.float32(values).tobytes()) == vector["values_sha256"]
-
-
-def test_fold_vector_produces_version_1():
-    vector, chain = UPDATES["fold"], load_chain(2)
-    updates = UPDATES["updates"][: vector["update_count"]]
-    fraction_bits, old = get_fraction_bits(chain.descriptor), parse_bits(vector["old"])
-    assert fraction_bits == vector["fraction_bits"]
-    sums = np.zeros(old.size, np.int64)
-    fold_updates(sums, 0, [bytes.fromhex(update["payload"]) for update in updates], fraction_bits)
-    mean = compute_mean(sums, sum(update["weight"] for update in updates), fraction_bits)
+def test_mean_vector_produces_version_1():
+    vector, chain = MANIFESTS["version_1"], load_chain(2)
+    old, mean = parse_bits(vector["old"]), np.frombuffer(bytes.fromhex(vector["mean"]), np.float32)
     master = convert_to_float32(old, vector["dtype"]) + np.float32(vector["server_learning_rate"]) * mean
     new = round_to_bits(master, vector["dtype"])
-    for name, array in (("sums", sums), ("mean", mean), ("master", master), ("new", new)):
+    for name, array in (("master", master), ("new", new)):
         assert array.tobytes().hex() == vector[name]
     manifest = chain.manifests[1]
     assert manifest.blocks[manifest.change.block] == compute_digest(new.tobytes())
@@ -86,7 +61,7 @@ def test_fold_vector_produces_version_1():
 
 
 def test_a_job_of_format_1_continues_with_the_same_bytes(tmp_path):
-    vector, change = UPDATES["fold"], load_chain(2).manifests[1].change
+    vector, change = MANIFESTS["version_1"], load_chain(2).manifests[1].change
     mean = np.frombuffer(bytes.fromhex(vector["mean"]), np.float32)
     with RevisionWriter(BlobStore(tmp_path), load_chain(1)) as writer:
         writer.append_range(

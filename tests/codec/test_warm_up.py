@@ -4,7 +4,6 @@ import sys
 SCRIPT = """
 import numpy as np
 from numba.core import event
-from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.grid import Segment, round_to_revision
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.warm_up import compile_kernels
@@ -14,13 +13,6 @@ from tests.support.masking import MaskedJob
 compile_kernels()
 with event.install_recorder("numba:compiler_lock") as recorder:
     for create_buffer in (bytes, bytearray):
-        for bits in (2, 4, 8, 16):
-            delta = np.frombuffer(create_buffer(inputs.draw_normal(300)), np.float32)
-            payload = create_buffer(inputs.create_payload(delta, bits))
-            inputs.validate_payload(inputs.create_job(), 300, payload, piece_size=100)
-            sums = np.zeros(300, np.int64)
-            fold_updates(sums, 0, [payload], 40, sign=-1)
-            compute_mean(np.frombuffer(create_buffer(sums), np.int64), 1, 40)
         for dtype in inputs.DTYPES:
             revisions = inputs.create_revisions(300, dtype)
             old, new = (np.frombuffer(create_buffer(bits), np.uint16) for bits in revisions)

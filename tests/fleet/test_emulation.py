@@ -7,9 +7,9 @@ import random
 import numpy as np
 import pytest
 
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.masked_format import InvalidUpdateError
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.client.interfaces import Download
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError, InvalidInputError
 from fedlap.simulation.fleet.memory_store import MemoryStore

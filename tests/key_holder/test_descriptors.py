@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
 from fedlap.aggregation.privacy.noise import compute_max_norm
 from fedlap.codec.ring import centre_words
@@ -44,7 +44,7 @@ async def test_envelope_of_a_descriptor_that_was_not_registered_does_not_open():
     async with run_key_holders() as holders:
         job = holders.job
         registered_scheme = job.scheme
-        job.scheme = create_scheme(job.descriptor, "ab" * 32)
+        job.scheme = MaskedScheme(job.descriptor, "ab" * 32)
         other_update = holders.create_update(0)
         job.scheme = registered_scheme
         assert await holders.check_updates([other_update, holders.create_update(1)]) == [

@@ -9,39 +9,6 @@ def widen_bfloat16(bits: int) -> float:
     return struct.unpack("<f", struct.pack("<I", bits << 16))[0]
 
 
-def read_update_factors(payload: bytes) -> list[tuple[int, float]]:
-    """Return (level, scale) for each value of an update. A 16-bit value has level 1."""
-    bits, count = struct.unpack_from("<B2xI", payload, 5)
-    if bits == 16:
-        return [(1, widen_bfloat16(value)) for value in struct.unpack_from(f"<{count}H", payload, 96)]
-    group_size, max_code = 16 * bits, 2**bits - 1
-    factors, offset = [], 96
-    for start in range(0, count, 65_536):
-        group_count = math.ceil(min(count - start, 65_536) / 128)
-        scales = struct.unpack_from(f"<{group_count}H", payload, offset)
-        offset += 2 * group_count
-        for scale in map(widen_bfloat16, scales):
-            for index in range(128):
-                code = (payload[offset + index % group_size] >> (bits * (index // group_size))) & max_code
-                factors.append((2 * code - max_code, scale))
-            offset += group_size
-    return factors[:count]
-
-
-def decode_update(payload: bytes) -> list[float]:
-    return [level * scale for level, scale in read_update_factors(payload)]
-
-
-def sum_updates(payloads: Sequence[bytes], fraction_bits: int) -> list[int]:
-    """Return the fixed-point sums as integers of unlimited size."""
-    terms = []
-    for payload in payloads:
-        (weight,) = struct.unpack_from("<q", payload, 16)
-        factors = read_update_factors(payload)
-        terms.append([weight * level * round(scale * 2.0**fraction_bits) for level, scale in factors])
-    return [sum(column) for column in zip(*terms, strict=True)]
-
-
 class _BitReader:
     def __init__(self, body: bytes) -> None:
         self.body = body

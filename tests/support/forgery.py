@@ -12,8 +12,8 @@ from fedlap.aggregation.masking.envelope import seal_envelope
 from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES
 from fedlap.aggregation.masking.norm_check import Prover
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.proof import norm_proof
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.ring import get_word_dtype, pack_words
 
 _encode_slack = norm_proof._encode_slack

@@ -5,20 +5,20 @@ import secrets
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from fedlap.aggregation import create_scheme
 from fedlap.aggregation.evaluation.evaluation_sets import compute_set_index
 from fedlap.aggregation.masking.envelope import certify_envelope_key, load_private_key, open_envelope
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_format import (
     FIRST_VALUE_SUM,
     HEADER_SIZE_BYTES,
     PREFIX_SIZE_BYTES,
     MaskedHeader,
 )
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.masking.norm_check import MaskSketcher, UpdateSketcher
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.privacy.accounting import compute_max_cost
 from fedlap.aggregation.privacy.allowance import Allowance
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.aggregation.sizing.planning import add_masking
 from fedlap.codec.stripes import get_block_values
 from fedlap.protocol.encoding import compute_digest, encode_message
@@ -88,7 +88,7 @@ class MaskedJob:
     def set_descriptor(self, descriptor):
         self.descriptor, self.masking = descriptor, descriptor.masking
         self.digest = compute_digest(encode_message(descriptor))
-        self.scheme = create_scheme(descriptor, self.digest)
+        self.scheme = MaskedScheme(descriptor, self.digest)
         self.trained = get_block_values(descriptor, 0)
 
     def create_metadata(self, index=0, round_number=1, base_digest=BASE_DIGEST, **fields):

@@ -20,7 +20,6 @@ import types
 
 import numpy as np
 
-from fedlap.aggregation.masking import masked
 from fedlap.aggregator import server as aggregator_server
 from fedlap.aggregator.upload import accumulator, rounds, spool
 from fedlap.aggregator.upload import service as uploads
@@ -181,7 +180,6 @@ VARIANTS = {
     "fold-from-file": lambda: setattr(rounds, "MAX_INLINE_BYTES", sys.maxsize),
     "large-buffers": use_large_buffers,
     "interpreted-records": lambda: setattr(transfers, "repeat_stream_call", repeat_in_interpreter),
-    "eight-slices": lambda: setattr(masked.MaskedScheme, "fold_batch_size", 8),
     "reused-files": reuse_files,
     "memory-spool": spool_in_memory,
     "no-spool": omit_spool,

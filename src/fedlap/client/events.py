@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.client.interfaces import Download, PendingUpdate
 from fedlap.protocol.device_messages import CheckInReply, JobRefusal, UploadReply
 from fedlap.protocol.manifest import Manifest

@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple, Protocol
 import msgspec
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.client.state.pacing import StepProgress
 from fedlap.protocol.device_messages import BLOB_PATH, REVISION_PATH, RecordPosition
 from fedlap.protocol.encoding import Count, Digest, Message
@@ -302,7 +302,7 @@ class TrainedRound(Protocol):
 
     @property
     def weight(self) -> int:
-        """Distinct examples that the round trained on, capped at the job's max_update_weight."""
+        """Distinct examples that the round trained on. With 0 the round has no result."""
 
     @property
     def work(self) -> WorkShares: ...

@@ -1,1 +1,1 @@
-"""Update quantiser, fixed-point fold and block patch."""
+"""Kernels for blocks, patches, masked words and the norm proof."""

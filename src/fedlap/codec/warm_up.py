@@ -7,18 +7,14 @@ import numpy as np
 
 from fedlap.codec import field64, sketch_kernel
 from fedlap.codec.floats import add_scaled_delta, round_to_bits
-from fedlap.codec.fold import compute_mean, fold_updates
 from fedlap.codec.ggml import KERNEL_TYPES, dequantise_to_bfloat16
 from fedlap.codec.grid import Segment
-from fedlap.codec.groups import GROUP_PARAMETERS
 from fedlap.codec.heartbeat import record_pauses
 from fedlap.codec.kernels import view_bytes, view_read_only
 from fedlap.codec.normals import transform_to_normals
 from fedlap.codec.patch import apply_patch, encode_patch
 from fedlap.codec.ring import add_rounded_levels, add_words, pack_words
 from fedlap.codec.stream_calls import repeat_stream_call
-from fedlap.codec.sum_packing import add_packed_sums, pack_sums
-from fedlap.codec.update import HEADER_SIZE_BYTES, UpdateHeader, encode_update, measure_chunks
 
 
 def _compile_proof_kernels() -> None:
@@ -36,22 +32,15 @@ def _compile_proof_kernels() -> None:
 def compile_kernels() -> None:
     """Compile every kernel, or load it from Numba's cache on disk."""
     _compile_proof_kernels()
-    header = UpdateHeader(4, GROUP_PARAMETERS, "0" * 64, weight=1, step_count=1)
-    payload = encode_update(np.zeros(GROUP_PARAMETERS, np.float32), header, seed=0)
-    chunk = view_bytes(payload)[HEADER_SIZE_BYTES:]
-    measure_chunks(chunk, chunk.size, header.bits, GROUP_PARAMETERS)
-    repeat_stream_call(0, 0, chunk, 0, 0)
+    repeat_stream_call(0, 0, view_bytes(b""), 0, 0)
     record_pauses(0, 0, 0, 0, 0, np.ones(1, np.int64), np.zeros(1, np.int64), np.zeros((1, 2), np.int64))
-    sums = np.zeros(GROUP_PARAMETERS, np.int64)
-    fold_updates(sums, 0, [payload], fraction_bits=0)
-    add_packed_sums(sums, pack_sums(sums))
     for words in (np.zeros(2, np.uint16), np.zeros(2, np.uint32)):
         packed = pack_words(words, 12)
         add_words(words, packed, 12)
         zero, values = np.float32(0), view_read_only(np.zeros(2), np.float32)
         add_rounded_levels(words, values, np.zeros(2, np.uint16), zero, zero)
     transform_to_normals(np.zeros(3, np.uint64), np.empty(2))
-    block = round_to_bits(compute_mean(sums, total_weight=1, fraction_bits=0), "bfloat16")
+    block = round_to_bits(np.zeros(128, np.float32), "bfloat16")
     add_scaled_delta(block, np.zeros(block.size, np.float32), 1.0, "bfloat16", np.empty_like(block))
     for tensor_type in KERNEL_TYPES:
         dequantise_to_bfloat16(np.empty(0, np.uint8), tensor_type, np.empty(0, np.uint16))

@@ -28,7 +28,7 @@ FORMAT_VERSION: Final = 7
 """Of the clients' messages and updates, and of every job that runs. A new feature gets a capability."""
 MAX_ROUNDS = 10_000
 MAX_CLIENTS_PER_ROUND = 50_000
-MAX_UPDATE_WEIGHT = 65_536
+MAX_ROUND_EXAMPLES = 65_536
 MAX_SELECTION_FACTOR = 1.3
 # Limits for new jobs. They are not part of JobSpec, which must decode every job that a release has stored.
 _SETTING_LIMITS = {"tenure_rounds": 10**9, "fleet_size": 10**10, "divergence_factor": 1e300}
@@ -37,11 +37,6 @@ _MAX_WEIGHT_RMS = 3.39e38
 
 # Default Adam step size per unit of weight RMS. See journal/learning-rate.md.
 RELATIVE_LEARNING_RATE = 0.005
-# Adam moves a weight by about learning_rate per step at most; the factors leave room for quantiser noise.
-_RMS_LIMIT_FACTOR = 2.0
-_MAGNITUDE_LIMIT_FACTOR = 4.0
-# An update with this RMS per unit of weight RMS is accepted however few or small the steps are.
-_MIN_RELATIVE_RMS_LIMIT = 0.04
 
 _VersionName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]{1,64}(@[0-9]{1,9})?(?!\n)$")]
 _Rate = Annotated[float, msgspec.Meta(gt=0, le=10)]
@@ -68,7 +63,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     download: Literal["patch", "raw"] = "patch"
     revision_precision: Literal["grid", "full"] = "grid"
     """With "grid", a revision's matrices are rounded to a grid. "full" takes several times the downloads."""
-    local_steps: Annotated[int, msgspec.Meta(ge=1, le=MAX_UPDATE_WEIGHT)] = 20
+    local_steps: Annotated[int, msgspec.Meta(ge=1, le=MAX_ROUND_EXAMPLES)] = 20
     round_seconds: Annotated[float, msgspec.Meta(ge=1, le=86_400)] | None = None
     """The training time of a round on every device. None is each device's time for local_steps."""
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 1
@@ -101,18 +96,13 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     periods: Periods = ()
     """Under a budget period: the job reads only their chats, and each of them pays for every update."""
 
-    @property
-    def bit_choices(self) -> tuple[int, ...]:
-        """The permitted bits per parameter of an update, from the preferred to the smallest."""
-        return (4, 2) if self.upload_bits == "auto" else (self.upload_bits,)
-
     def __post_init__(self) -> None:
         if self.min_updates is not None and self.min_updates > self.clients_per_round:
             raise ValueError(
                 f"min_updates ({self.min_updates}) exceeds clients_per_round ({self.clients_per_round})"
             )
-        if self.local_steps * self.batch_size > MAX_UPDATE_WEIGHT:
-            raise ValueError(f"local_steps x batch_size exceeds {MAX_UPDATE_WEIGHT}")
+        if self.local_steps * self.batch_size > MAX_ROUND_EXAMPLES:
+            raise ValueError(f"local_steps x batch_size exceeds {MAX_ROUND_EXAMPLES}")
         if self.kind == "training" and (self.baseline or self.candidate):
             raise ValueError('baseline and candidate need kind = "evaluation"')
         if self.kind == "evaluation" and self.rounds != 1:
@@ -172,10 +162,6 @@ class JobDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     """Block index of each round, starting with round 1."""
     learning_rate: float
     min_updates: int
-    max_update_rms: float
-    max_update_magnitude: float
-    """Limit on the absolute value of one element of an update."""
-    max_update_weight: int
     origin: str | None = None
     """JOB@VERSION that this job continues, if any."""
     masking: MaskingParameters | None = None
@@ -311,9 +297,6 @@ def create_descriptor(
     learning_rate = spec.learning_rate or RELATIVE_LEARNING_RATE * layout.weight_rms
     if learning_rate <= 0:
         raise InvalidInputError("learning_rate is required for a model whose weights are all zero")
-    max_update_rms = max(
-        _RMS_LIMIT_FACTOR * learning_rate * spec.local_steps, _MIN_RELATIVE_RMS_LIMIT * layout.weight_rms
-    )
     return JobDescriptor(
         format_version=FORMAT_VERSION,
         job_id=job_id,
@@ -322,8 +305,5 @@ def create_descriptor(
         schedule=create_schedule(len(layout.blocks), spec.rounds, spec.seed),
         learning_rate=learning_rate,
         min_updates=spec.min_updates or max(2, spec.clients_per_round // 2),
-        max_update_rms=max_update_rms,
-        max_update_magnitude=_MAGNITUDE_LIMIT_FACTOR * max_update_rms,
-        max_update_weight=spec.local_steps * spec.batch_size,
         origin=origin,
     )

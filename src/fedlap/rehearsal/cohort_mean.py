@@ -5,10 +5,10 @@ from statistics import fmean
 
 import numpy as np
 
-from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked import MaskedScheme, Sums
 from fedlap.aggregation.masking.masked_format import FIRST_VALUE_SUM
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.aggregation.privacy.noise import generate_noise
-from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
 from fedlap.codec.kernels import Floats
 from fedlap.codec.ring import centre_words
 from fedlap.codec.stripes import get_block_values

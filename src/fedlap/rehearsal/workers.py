@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from fedlap.aggregation.schemes.scheme import Sums
+from fedlap.aggregation.masking.masked import Sums
 from fedlap.client.compute.blocks import compute_provisional_scale
 from fedlap.client.trainer import BlockBits
 from fedlap.codec.floats import add_scaled_delta

@@ -1,4 +1,4 @@
-"""The statistics words of an update, plain or masked. See docs/formats.md and journal/paired-evaluation.md.
+"""The statistics words of an update. See docs/formats.md and journal/paired-evaluation.md.
 
 Under a guarantee a field is its first word, whose amplitude decides its share of the privacy budget.
 Without noise it is a fixed-point number, in words small enough for any ring.
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedlap.protocol.evaluation import Evaluation, get_reported_evaluation
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.privacy import MAX_GAIN_CLIP, MaskingParameters
+from fedlap.protocol.privacy import MaskingParameters
 from fedlap.protocol.statistics import ClientStatistics, RoundStatistics, StatisticsFields
 
 WORD_COUNTS = np.array(StatisticsFields(1, 1, 8, 1, 4, 4, 1, 4, 3, 3))
@@ -44,7 +44,7 @@ def compute_difference_clip(job: JobDescriptor, evaluation: Evaluation) -> float
     if evaluation.kind == "recent":
         clip = _NOISY_RECENT_CLIP if job.guarantee else _RECENT_CLIP
         return max(clip, _RECENT_CLIP_MARGINS * math.log(job.spec.divergence_factor))
-    return job.masking.gain_clip if job.masking else MAX_GAIN_CLIP
+    return job.get_masking().gain_clip
 
 
 def compute_statistics_deviation(masking: MaskingParameters) -> float:
@@ -141,25 +141,14 @@ def decode_fields(job: JobDescriptor, words: NDArray[np.int64]) -> StatisticsFie
     return StatisticsFields(*np.where(amplitudes > 0, levels / np.maximum(amplitudes, 1), 0).tolist())
 
 
-def is_single_client(fields: StatisticsFields) -> bool:
-    """Return whether the fields of an update without noise weigh no more than an honest client's."""
-    return (
-        max(map(abs, fields)) <= fields.client_count <= 1
-        and abs(fields.train_loss) <= fields.train_count
-        and abs(fields.difference) <= fields.evaluated_count
-        and 0 <= fields.squared_difference <= fields.evaluated_count
-        and fields.diverged_count >= 0
-    )
-
-
 def decode_statistics(
     job: JobDescriptor, round_number: int, word_sums: NDArray[np.int64], update_count: int
 ) -> RoundStatistics:
     """`word_sums` has the sums of each set's words, one set after the other."""
-    masking, evaluation = job.masking, get_reported_evaluation(job, round_number)
-    set_count, noise_deviation = masking.evaluation_set_count if masking else 1, 0.0
+    masking, evaluation = job.get_masking(), get_reported_evaluation(job, round_number)
+    set_count, noise_deviation = masking.evaluation_set_count, 0.0
     set_sums = [decode_fields(job, words) for words in word_sums.reshape(-1, SET_WORD_COUNT)[:set_count]]
-    if masking and masking.guarantee:
+    if masking.guarantee:
         set_sums = [sums._replace(client_count=update_count / set_count) for sums in set_sums]
         set_sums = [_complement_fields(job, sums) for sums in set_sums]
         set_sums = [StatisticsFields(*(round(item, 2) for item in sums)) for sums in set_sums]

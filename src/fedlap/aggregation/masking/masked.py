@@ -2,29 +2,36 @@
 
 import math
 from collections.abc import Callable, Collection, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedlap.aggregation.evaluation.evaluation_sets import STATISTICS_SUMS
 from fedlap.aggregation.evaluation.statistics import decode_statistics
 from fedlap.aggregation.masking import masked_format as layout
 from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
-from fedlap.aggregation.masking.masked_format import PREFIX_SIZE_BYTES, MaskedHeader, get_sum_offset
+from fedlap.aggregation.masking.masked_format import (
+    PREFIX_SIZE_BYTES,
+    InvalidUpdateError,
+    MaskedHeader,
+    get_sum_offset,
+)
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.update_hash import UpdateHash
 from fedlap.aggregation.privacy.noise import compute_max_deviation
 from fedlap.aggregation.proof.norm_proof import PROOF_SIZE_BYTES
-from fedlap.aggregation.schemes.scheme import Sums, UpdateMetadata, UpdateTerms
-from fedlap.aggregation.schemes.update_hash import UpdateHash
 from fedlap.codec.kernels import Buffer, Floats, Sliceable
 from fedlap.codec.ring import add_words, centre_words, get_word_dtype
 from fedlap.codec.stripes import RUN_PARAMETERS, get_block_values
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.privacy import STRIPE_COUNT, MaskingParameters
 from fedlap.protocol.statistics import RoundStatistics
+
+Sums = NDArray[Any]
 
 # Clients and the planner try each width in turn.
 _MAX_WIDTH_COUNT = 7
@@ -58,7 +65,7 @@ def compute_sum_limit(masking: MaskingParameters, parameter_count: int, update_c
     return math.sqrt((update_count * masking.max_level) ** 2 + noise_limit**2)
 
 
-class _MaskedValidator:
+class PayloadValidator:
     """Checks the header, the size and the commitment. The values are the subject of the norm check."""
 
     def __init__(self, job: JobDescriptor, terms: UpdateTerms, size_bytes: int, sum_count: int) -> None:
@@ -72,6 +79,7 @@ class _MaskedValidator:
 
     @property
     def validated_sum_count(self) -> int:
+        """The sums before this index can be folded from the bytes that were fed."""
         if (header := self._header) is None:
             return 0
         if self._received_bytes == self._size_bytes:
@@ -115,18 +123,22 @@ class _MaskedValidator:
 
 
 class MaskedScheme:
-    # The kernel adds one update per pass. The allocator reuses the memory of one slice, but not of eight.
-    fold_batch_size = 1
+    """Encodes, validates, sums and unmasks one job's updates. All methods block.
+
+    Sums are integers, so they do not depend on the order or the sharding of the updates.
+    """
 
     def __init__(self, job: JobDescriptor, descriptor_digest: str) -> None:
         self._job = job
         self._descriptor_digest = descriptor_digest
         self._masking = masking = job.get_masking()
         widths = np.linspace(masking.max_stripes, masking.min_stripes, _MAX_WIDTH_COUNT)
-        self.widths = tuple(dict.fromkeys(round(width) for width in widths))
+        self.widths: tuple[int, ...] = tuple(dict.fromkeys(round(width) for width in widths))
+        """The numbers of stripes that a client may send, from the preferred to the smallest."""
         self.sum_dtype = get_word_dtype(masking.ring_bits)
 
     def get_bits(self, width: int) -> float:
+        """Return the bits per parameter of the block."""
         return self._masking.ring_bits * width / STRIPE_COUNT
 
     def compute_update_size(self, parameter_count: int, width: int) -> int:
@@ -142,16 +154,21 @@ class MaskedScheme:
         return layout.count_summed_words(self._job.count_parameters(round_number), stripe_count)
 
     def create_encoder(self, metadata: UpdateMetadata, secret: bytes) -> MaskedEncoder:
+        """`secret` is 32 random bytes that no server knows and no other update uses."""
         return MaskedEncoder(self._job, self._descriptor_digest, metadata, secret)
 
-    def create_validator(self, terms: UpdateTerms, size_bytes: int) -> _MaskedValidator:
+    def create_validator(self, terms: UpdateTerms, size_bytes: int) -> PayloadValidator:
         parameter_count = self._job.count_parameters(terms.round)
         smallest, largest = (self.compute_update_size(parameter_count, self.widths[end]) for end in (-1, 0))
         if not smallest <= size_bytes <= largest:
             raise InvalidUpdateError("size", f"no update of {parameter_count} values has {size_bytes} bytes")
-        return _MaskedValidator(self._job, terms, size_bytes, self.count_sums(parameter_count))
+        return PayloadValidator(self._job, terms, size_bytes, self.count_sums(parameter_count))
 
     def fold_updates(self, sums: Sums, start: int, payloads: Sequence[Sliceable], sign: int = 1) -> None:
+        """Add `sign` times each payload to `sums`, which begin at the even index `start`.
+
+        Only the header and the bytes of these sums are sliced. If a slice raises, `sums` is unchanged.
+        """
         ring_bits, parts = self._masking.ring_bits, []
         for payload in payloads:
             stop = min(MaskedHeader.parse(payload[: layout.HEADER_SIZE_BYTES]).sum_count, start + sums.size)

@@ -15,14 +15,14 @@ from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, SET_WORD_COUNT
 from fedlap.aggregation.masking import masked_format as layout
 from fedlap.aggregation.masking.envelope import EnvelopeContent, seal_envelope
 from fedlap.aggregation.masking.keystream import KeystreamReader, derive_seed, generate_words
+from fedlap.aggregation.masking.masked_format import UPDATE_CHUNK_PARAMETERS
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.aggregation.masking.norm_check import Prover
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.proof.norm_proof import NormLimitError
-from fedlap.aggregation.schemes.scheme import UpdateEncoder, UpdateMetadata
-from fedlap.aggregation.schemes.update_hash import hash_update
 from fedlap.codec.kernels import Floats, Integers, view_read_only
 from fedlap.codec.ring import Words, add_rounded_levels, get_word_dtype, pack_words
 from fedlap.codec.stripes import get_trained_values
-from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.privacy import FULL_NORM_FACTOR
@@ -38,8 +38,10 @@ def _get_word_index(chunk_index: int) -> int:
     return layout.FIRST_VALUE_SUM + chunk_index * UPDATE_CHUNK_PARAMETERS
 
 
-class MaskedEncoder(UpdateEncoder):
-    """Chunks are in upload order. Only encode_update keeps the norm's limit. Calls must not overlap.
+class MaskedEncoder:
+    """Encodes one update: its prefix, its chunks in upload order, and its suffix. All methods block.
+
+    Only encode_update keeps the norm's limit. Calls must not overlap.
 
     `header`, `prefix` and `suffix` are final only after commit_payload.
     """
@@ -60,7 +62,7 @@ class MaskedEncoder(UpdateEncoder):
             norm_factor=metadata.norm_factor,
         )
         header.check_limits(job, terms.round)
-        self.size_bytes = header.size_bytes
+        self.size_bytes, self.prefix, self.suffix = header.size_bytes, b"", b""
         self._max_rms = masking.clip_level * header.norm_factor / FULL_NORM_FACTOR
         self._max_norm = header.compute_norm_limits(masking).max_norm
         self.levels_per_unit = 0.0
@@ -87,6 +89,7 @@ class MaskedEncoder(UpdateEncoder):
         return layout.get_sum_offset(sum_index, self.header.ring_bits)
 
     def encode_chunk(self, index: int, values: Floats) -> bytes:
+        """Encode the sent values from index * UPDATE_CHUNK_PARAMETERS. The same ones give the same bytes."""
         word_index, limit = _get_word_index(index), np.float32(self._masking.max_level)
         words = self._generate_masks(word_index, values.size)
         draws = self._rounding_stream.read_words(word_index, values.size, "<u2")
@@ -96,7 +99,7 @@ class MaskedEncoder(UpdateEncoder):
         return pack_words(words, self.header.ring_bits)
 
     def encode_update(self, delta: Floats) -> bytearray:
-        """Scale `delta` down until the norm of its rounded levels is within the limit."""
+        """Scale `delta`, the job's trained values in block order, until its levels fit the norm's limit."""
         trained = get_trained_values(self.header.parameter_count, self._masking.max_stripes)
         if delta.size != trained.count:
             raise InvalidInputError(
@@ -141,9 +144,14 @@ class MaskedEncoder(UpdateEncoder):
         self.prefix = bytes(layout.PREFIX_SIZE_BYTES) + pack_words(words, self.header.ring_bits)
 
     def _encode_values(self, values: Floats) -> bytearray:
+        payload = bytearray(self.size_bytes)
+        view = memoryview(payload)
+        view[: len(self.prefix)] = self.prefix
         while True:
             self._square_sum = 0
-            payload = super().encode_update(values)
+            for index, start in enumerate(range(0, values.size, UPDATE_CHUNK_PARAMETERS)):
+                chunk = self.encode_chunk(index, values[start : start + UPDATE_CHUNK_PARAMETERS])
+                view[self.get_chunk_offset(index) :][: len(chunk)] = chunk
             if self._square_sum <= self._max_norm**2:
                 return payload
             self.levels_per_unit *= _RETRY_SHRINKAGE

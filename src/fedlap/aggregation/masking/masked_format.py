@@ -7,7 +7,7 @@ follow, and then the trained values in upload order. So the words of fewer strip
 
 import struct
 from dataclasses import dataclass
-from typing import Self
+from typing import Literal, Self
 
 import numpy as np
 
@@ -17,8 +17,8 @@ from fedlap.aggregation.proof.norm_proof import PROOF_SIZE_BYTES
 from fedlap.codec.kernels import Buffer
 from fedlap.codec.ring import Words
 from fedlap.codec.stripes import get_trained_values
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.encoding import compute_digest
+from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import FORMAT_VERSION, JobDescriptor
 from fedlap.protocol.privacy import FULL_NORM_FACTOR, STRIPE_COUNT, MaskingParameters
 
@@ -30,6 +30,20 @@ CHECK_WORD_COUNT = 14
 FIRST_STATISTICS_SUM = 38
 FIRST_VALUE_SUM = 128
 FULL_TIME_SHARE = 16
+UPDATE_CHUNK_PARAMETERS = 65_536
+"""The values that are encoded at a time."""
+
+InvalidUpdateReason = Literal[
+    "base", "size", "digest", "weight", "values", "format", "envelope", "repeated", "budget"
+]
+
+
+class InvalidUpdateError(InvalidInputError):
+    """An update breaks the format or a limit of its job. The message holds no parameter value."""
+
+    def __init__(self, reason: InvalidUpdateReason, message: str) -> None:
+        super().__init__(message)
+        self.reason = reason
 
 
 def count_summed_words(parameter_count: int, stripe_count: int) -> int:

@@ -18,13 +18,13 @@ from fedlap.aggregation.masking.masked_format import (
     FIRST_STATISTICS_SUM,
     FIRST_VALUE_SUM,
     PREFIX_SIZE_BYTES,
+    InvalidUpdateError,
     MaskedHeader,
 )
 from fedlap.aggregation.proof import norm_proof
 from fedlap.aggregation.proof.sketch import GROUP_WORD_COUNT, Sketch
 from fedlap.codec.kernels import BytesLike
 from fedlap.codec.ring import Words, get_word_dtype, unpack_words
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.key_holder_messages import NormQuery, UploadHint
 from fedlap.protocol.privacy import MaskingParameters
 

@@ -14,8 +14,8 @@ import aiohttp
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedlap.aggregation.schemes.partial_sums import add_encoded_sums, encode_sums
-from fedlap.aggregation.schemes.scheme import Sums
+from fedlap.aggregation.masking.masked import Sums
+from fedlap.aggregation.masking.partial_sums import add_encoded_sums, encode_sums
 from fedlap.aggregator.metrics import AggregatorMetrics
 from fedlap.aggregator.seal.tree import choose_children
 from fedlap.aggregator.session import JobSession

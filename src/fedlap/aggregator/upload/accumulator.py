@@ -10,8 +10,7 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import Sums
+from fedlap.aggregation.masking.masked import MaskedScheme, Sums
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.spool import SpooledUpload
 from fedlap.codec.ring import add_words

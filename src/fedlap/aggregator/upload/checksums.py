@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from blake3 import blake3
 
-from fedlap.aggregation.schemes.update_hash import Leaf
+from fedlap.aggregation.masking.update_hash import Leaf
 from fedlap.protocol.errors import InvalidInputError
 
 _MAX_RUN_BYTES = 2**19

@@ -11,16 +11,16 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked import MaskedScheme, Sums
+from fedlap.aggregation.masking.masked_format import InvalidUpdateError
+from fedlap.aggregation.masking.metadata import UpdateTerms
 from fedlap.aggregation.masking.norm_check import UpdateSketcher
-from fedlap.aggregation.schemes.scheme import Sums, UpdateTerms
 from fedlap.aggregator.upload.accumulator import Segment, UploadSet, create_segments, plan_fold
 from fedlap.aggregator.upload.arrival_fold import ArrivalFolder
 from fedlap.aggregator.upload.checksums import SpoolCorruptionError
 from fedlap.aggregator.upload.queue import UploadQueue
 from fedlap.aggregator.upload.quota import SpoolQuota
 from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, MergedUploadError, SpooledUpload
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.errors import UnavailableError
 from fedlap.protocol.key_holder_messages import CheckResult, RoundReference
 from fedlap.protocol.manifest import Contribution, ManifestChain

@@ -9,6 +9,7 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
+from fedlap.aggregation.masking.masked_format import InvalidUpdateError
 from fedlap.aggregator.catalog import JobCatalog
 from fedlap.aggregator.check_in.service import CheckInService
 from fedlap.aggregator.load import RequestAdmission
@@ -18,7 +19,6 @@ from fedlap.aggregator.upload.capacity import require_capacity
 from fedlap.aggregator.upload.contributors import ContributorCache
 from fedlap.aggregator.upload.rounds import OpenRound
 from fedlap.aggregator.upload.spool import RETRY_AFTER_SECONDS, SpooledUpload, UploadClosedError
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.failpoints import reach_step
 from fedlap.protocol.device_messages import (
     MAX_UNQUEUED_UPLOAD_BYTES,

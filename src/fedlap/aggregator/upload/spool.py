@@ -11,17 +11,16 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import BinaryIO
 
-from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES
+from fedlap.aggregation.masking.masked import PayloadValidator
+from fedlap.aggregation.masking.masked_format import HEADER_SIZE_BYTES, InvalidUpdateError
 from fedlap.aggregation.masking.norm_check import UpdateSketcher
-from fedlap.aggregation.schemes.scheme import PayloadValidator
-from fedlap.aggregation.schemes.update_hash import UpdateHasher
+from fedlap.aggregation.masking.update_hash import UpdateHasher
 from fedlap.aggregator.upload.checksums import (
     RunChecksums,
     SpoolCorruptionError,
     read_verified_leaves,
     select_covering_leaves,
 )
-from fedlap.codec.update import InvalidUpdateError
 from fedlap.protocol.errors import InvalidInputError, UnavailableError
 from fedlap.protocol.key_holder_messages import NormQuery, UploadHint
 from fedlap.protocol.manifest import Contribution

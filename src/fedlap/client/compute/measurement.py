@@ -11,7 +11,7 @@ from dataclasses import astuple, replace
 import numpy as np
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.client.compute.schedule import Schedule, add_margin
 from fedlap.client.trainer import ModelLoadError, StepTimes
 from fedlap.codec.stripes import get_block_values

@@ -5,8 +5,8 @@ import secrets
 from dataclasses import dataclass
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.metadata import UpdateMetadata
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.codec.kernels import Floats
 
 

@@ -86,7 +86,7 @@ def _train_block(
     return RoundOutput(
         plan,
         step_count=step_count,
-        weight=max(min(int(result.example_count), job.max_update_weight), 0),
+        weight=max(int(result.example_count), 0),
         work=_compute_work_shares(job, result, step_count),
         train_loss=train_loss,
         held_out_losses=losses,

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.client.compute.payload import MemoryPayload, encode_payload
 from fedlap.client.compute.schedule import sleep_until
 from fedlap.client.interfaces import LossPair, RoundPlan, WorkShares

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterator
 from functools import cached_property, partial
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
 from fedlap.client import events
 from fedlap.client.interfaces import PendingRound, PendingUpdate, StoredJob, TrainedRound
 from fedlap.client.state import operations as ops

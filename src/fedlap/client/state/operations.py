@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.client.events import Event
 from fedlap.client.interfaces import (
     ClientRecord,

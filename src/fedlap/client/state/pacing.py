@@ -247,11 +247,10 @@ class Pacer:
         return max(min(width, max_stripes), self._scheme.widths[-1])
 
     def _find_width(self, block: int, seconds: float) -> int:
-        widths: tuple[int, ...] = self._scheme.widths
-        for width in widths[:-1]:
+        for width in self._scheme.widths[:-1]:
             if self._estimate_delivery_seconds(block, width) <= seconds:
                 return width
-        return widths[-1]
+        return self._scheme.widths[-1]
 
     def _apply_schedule(self, round_number: int, times: RoundTimes) -> None:
         """The operator sees the pace, and the data can delay any measured time. So this reads no clock."""

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedlap.aggregation.schemes.update_hash import UpdateHasher
+from fedlap.aggregation.masking.update_hash import UpdateHasher
 from fedlap.client.interfaces import PendingUpdate, UpdatePayload
 from fedlap.client.store.checked_files import encode_with_checksum, read_checked_file
 from fedlap.protocol.errors import IntegrityError, NotFoundError

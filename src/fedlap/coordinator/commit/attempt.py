@@ -9,8 +9,8 @@ from typing import TypeVar
 import aiohttp
 from msgspec.structs import replace
 
-from fedlap.aggregation.schemes.partial_sums import add_encoded_sums
-from fedlap.aggregation.schemes.scheme import Sums
+from fedlap.aggregation.masking.masked import Sums
+from fedlap.aggregation.masking.partial_sums import add_encoded_sums
 from fedlap.coordinator.aggregators.pool import LiveAggregator
 from fedlap.protocol import seal_messages as api
 from fedlap.protocol.encoding import decode_message, encode_message

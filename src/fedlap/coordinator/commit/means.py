@@ -5,8 +5,7 @@ from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 
-from fedlap.aggregation.masking.masked import MaskedScheme, UnmaskedRound
-from fedlap.aggregation.schemes.scheme import Sums
+from fedlap.aggregation.masking.masked import MaskedScheme, Sums, UnmaskedRound
 from fedlap.codec.kernels import Floats
 from fedlap.coordinator.commit.attempt import SealAttempt
 from fedlap.failpoints import reach_step

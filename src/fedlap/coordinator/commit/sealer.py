@@ -13,9 +13,8 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from fedlap.aggregation.masking.masked import MaskedScheme
+from fedlap.aggregation.masking.masked import MaskedScheme, Sums
 from fedlap.aggregation.masking.masked_format import compute_check_digest
-from fedlap.aggregation.schemes.scheme import Sums
 from fedlap.coordinator.aggregators.pool import AggregatorPool
 from fedlap.coordinator.commit.attempt import SLOW_REQUEST_TIMEOUTS, AggregatorError, SealAttempt
 from fedlap.coordinator.commit.means import RoundMean, collect_masked_sums, unmask_sums

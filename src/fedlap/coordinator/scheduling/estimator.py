@@ -8,7 +8,7 @@ from statistics import median, median_low
 
 import numpy as np
 
-from fedlap.aggregation import create_scheme
+from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.sizing.upload_margin import compute_planned_size
 from fedlap.coordinator.scheduling.client_table import ClientTable, Floats, Rows
 from fedlap.coordinator.scheduling.planner import (
@@ -44,7 +44,7 @@ _WORK_FACTOR_ROUNDS = 8
 class FleetEstimator:
     def __init__(self, job: JobDescriptor, block_seconds: Mapping[int, float], clients: ClientTable) -> None:
         self._job, self._clients = job, clients
-        self._scheme = create_scheme(job, "0" * 64)
+        self._scheme = MaskedScheme(job, "0" * 64)
         self._min_report_count = self._smallest_quorum = min(_ROBUST_SAMPLE_COUNT, job.min_updates)
         self.block_seconds = dict(block_seconds)
         """Per block, the training time of a client whose offset is 0."""

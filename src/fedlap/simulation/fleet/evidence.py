@@ -6,8 +6,8 @@ from pathlib import Path
 from fedlap.aggregation.masking.masked import MaskedScheme
 from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
 from fedlap.aggregation.masking.masked_format import get_sum_offset
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.metadata import UpdateMetadata
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.codec.kernels import Buffer, Floats
 from fedlap.simulation.audit.privacy import SAMPLE_STOP, compute_chi_squared

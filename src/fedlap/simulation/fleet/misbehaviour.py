@@ -12,7 +12,7 @@ from fedlap.aggregation.masking.masked_format import (
     MaskedHeader,
     get_sum_offset,
 )
-from fedlap.aggregation.schemes.update_hash import UpdateHasher
+from fedlap.aggregation.masking.update_hash import UpdateHasher
 from fedlap.client.interfaces import UpdatePayload
 from fedlap.simulation.history import Defect
 

@@ -14,7 +14,7 @@ from weakref import WeakSet
 import msgspec
 
 from fedlap.aggregation.masking.masked_encoder import MaskedEncoder
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.client import events
 from fedlap.client.client import Client
 from fedlap.client.compute.payload import MemoryPayload

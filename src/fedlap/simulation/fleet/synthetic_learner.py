@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.client.compute.schedule import RoundClock, Schedule, sleep_until
 from fedlap.client.interfaces import LossPair, PendingRound, RoundPlan, UpdatePayload, WorkShares
 from fedlap.client.trainer import StepTimes

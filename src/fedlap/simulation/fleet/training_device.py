@@ -12,7 +12,7 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
+from fedlap.aggregation.masking.metadata import UpdateMetadata
 from fedlap.client.compute.learner import TrainerLearner
 from fedlap.client.interfaces import Learner, ModelStore, RoundPlan, UpdatePayload
 from fedlap.client.store.disk_store import DiskStore

@@ -9,11 +9,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.scheme import UpdateMetadata
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.masked_format import UPDATE_CHUNK_PARAMETERS
+from fedlap.aggregation.masking.metadata import UpdateMetadata
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.codec.kernels import Floats, Integers
 from fedlap.codec.stripes import RUN_PARAMETERS, TrainedValues, get_trained_values
-from fedlap.codec.update import UPDATE_CHUNK_PARAMETERS
 from fedlap.simulation.fleet.evidence import Encoding
 from fedlap.simulation.history import UpdateCreated
 from fedlap.simulation.scenario import (

@@ -4,7 +4,7 @@ import struct
 
 import numpy as np
 
-from fedlap.aggregation.schemes.scheme import Sums
+from fedlap.aggregation.masking.masked import Sums
 from fedlap.protocol.errors import InvalidInputError
 
 _FORMAT_VERSION = 3
