@@ -14,7 +14,7 @@ from aiohttp import web
 
 from benchmarks.leader_load.stub_clients import JobMirror, StubClients, draw_attributes
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
-from fedlap.aggregation.schemes.partial_sums import encode_sums
+from fedlap.aggregation.masking.partial_sums import encode_sums
 from fedlap.aggregator.coordinators import CoordinatorClient
 from fedlap.codec.ring import get_word_dtype
 from fedlap.protocol import node_messages as messages

@@ -16,9 +16,9 @@ import numpy as np
 from aiohttp import web
 
 from fedlap.aggregation.masking.masked import MaskedScheme
-from fedlap.aggregation.schemes.partial_sums import add_encoded_sums
-from fedlap.aggregation.schemes.scheme import UpdateMetadata, UpdateTerms
-from fedlap.aggregation.schemes.update_hash import hash_update
+from fedlap.aggregation.masking.metadata import UpdateMetadata, UpdateTerms
+from fedlap.aggregation.masking.partial_sums import add_encoded_sums
+from fedlap.aggregation.masking.update_hash import hash_update
 from fedlap.aggregation.sizing.job_plan import plan_job
 from fedlap.aggregation.sizing.planning import BLANK_KEY, add_masking
 from fedlap.aggregator.server import run_aggregator

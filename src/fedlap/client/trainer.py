@@ -30,7 +30,7 @@ class RoundResult:
     delta: NDArray[np.float32]
     """Trained working copy minus the block at the start of the round, flat. The library copies it."""
     example_count: int
-    """Distinct examples that the round trained on. With 0 the round has no result. Every update weighs the same."""
+    """Distinct examples that the round trained on. With 0 the round has no result."""
     train_loss: float | None = None
     """NaN or infinity reports the round as diverged, and `delta` is not sent."""
     is_trained_only: bool = False
