@@ -401,7 +401,6 @@ components:
           default: {}
           description: contributed_rounds of other jobs than job_id.
         format_version: {type: integer, description: '7. A request with another format, or none, is never invited.'}
-        max_job_format: {type: integer, default: 7, description: Ignored.}
       required: []
     JobRefusal:
       description: Why the client cannot take part in CheckIn.job_id.
@@ -1642,7 +1641,8 @@ components:
         min_sum_size: {type: integer, minimum: 2, default: 100}
         min_noise: {type: number, minimum: 0, maximum: 10000.0, default: 0.0, description: Lowest noise multiplier
             of a job.}
-        allow_plain_updates: {type: boolean, description: Ignored. Earlier releases wrote it.}
+        allow_plain_updates: {type: boolean, description: Permits nothing. True shows that an earlier release may
+            have run plain jobs under this policy.}
         max_epsilon:
           anyOf:
           - {type: number, minimum: 0.01}

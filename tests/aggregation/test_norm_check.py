@@ -1,9 +1,11 @@
 """The norm check from a client's update to the verdict: completeness, privacy and soundness."""
 
 import dataclasses
+import hashlib
 import itertools
 import math
 import secrets
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 from fedlap.aggregation.evaluation.evaluation_sets import STATISTICS_SUMS
 from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, encode_statistics
 from fedlap.aggregation.masking import masked_encoder
+from fedlap.aggregation.masking.envelope import seal_envelope
 from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked_format import (
     FIRST_STATISTICS_SUM,
@@ -32,6 +35,7 @@ from fedlap.protocol.job import Comparison
 from fedlap.protocol.key_holder_messages import NormQuery, UploadHint
 from fedlap.protocol.privacy import DEMO_POLICY, PrivacyPolicy
 from fedlap.protocol.statistics import ClientStatistics
+from tests.support.forgery import encode_unchecked_slack, mask_words
 from tests.support.masking import IDENTITY_KEYS, UPDATE_RMS, MaskedJob
 
 SAMPLE_KEY = bytes(range(32))
@@ -360,6 +364,40 @@ def test_harmful_update_of_a_small_job_is_refused(settings, parameter_count):
     for word in (honest_norm, -honest_norm, int(statistics_norm) + 1, half_ring):
         is_accepted = job.is_accepted(job.forge_update(payload, [word], FIRST_STATISTICS_SUM))
         assert is_accepted == (abs(word) == honest_norm)
+
+
+def test_two_huge_values_are_refused_after_a_search_over_prefixes():
+    """They then cancel in one of the eight repetitions. That passes the documented norm, and no more."""
+    job, value_indices = MaskedJob(3 * 4096, privacy_epsilon=8, upload_bits=16), [5, 4096 + 5]
+    payload, levels = encode_values(job, 0), np.zeros(job.trained.count, np.int64)
+    limit = MaskedHeader.parse(payload).compute_norm_limits(job.masking).compute_searched_norm(1) / math.sqrt(
+        2
+    )
+    for value, is_expected in (
+        (2 ** (job.masking.ring_bits - 1), False),
+        (1.01 * limit, False),
+        (limit, True),
+    ):
+        levels[value_indices] = value
+        header, content = MaskedHeader.parse(payload), job.open_envelope(payload)
+        header, content, packed = mask_words(header, content, np.append(np.zeros(128, int), levels))
+        prefix = find_cancelling_prefix(job, header, content)
+        (prover := Prover(job.masking, prefix, bytes.fromhex(content.mask_seed))).feed(packed)
+        with mock.patch.object(norm_proof, "_encode_slack", encode_unchecked_slack):
+            assert job.is_accepted(prefix + packed + prover.create_proof(bytes(16))) == is_expected
+
+
+def find_cancelling_prefix(job, header, content):
+    """Return one under which word 5 of rows 0 and 1 share a bucket once, with opposite signs."""
+    while True:
+        key = job.masking.envelope_key.public_key
+        prefix = header.encode() + seal_envelope(content, key, job.digest, header.encode())
+        challenge = hashlib.sha256(b"fedlap sketch 1" + prefix).digest()[:16]
+        shifts = generate_words(challenge, 0, 128, "<u4").astype(np.int64).reshape(8, 16) * 4159 >> 32
+        if len(repetitions := np.flatnonzero(shifts[:, 0] == shifts[:, 1])) == 1:
+            index = 256 + 4160 * int(repetitions[0]) + int(5 - shifts[repetitions[0], 0]) % 4159
+            if generate_words(challenge, index, 1, "<u2")[0] & 3 in (1, 2):
+                return prefix
 
 
 def test_limit_is_that_of_the_stripes_and_the_norm_factor_in_the_header():

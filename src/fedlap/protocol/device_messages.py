@@ -115,8 +115,6 @@ class CheckIn(Message, frozen=True):
     # A value from a factory is always encoded.
     format_version: int = msgspec.field(default_factory=lambda: FORMAT_VERSION)
     """7. A request with another format, or none, is never invited."""
-    max_job_format: int = FORMAT_VERSION
-    """Ignored."""
 
     @property
     def is_job_declined(self) -> bool:

@@ -53,14 +53,14 @@ class RoundProgress(Message, frozen=True):
     new_client_ids: tuple[str, ...]
     """Clients with a complete and valid update, in arrival order, from the request's cursor."""
     active_upload_count: int
-    """Uploads whose body is arriving now, or that await their admission or their range check."""
+    """Uploads whose body is arriving now, or that await their admission or their norm check."""
     refusal_counts: dict[str, int] = msgspec.field(default_factory=dict)
     """Refusals by reason while this was the oldest open round."""
     sum_size_bytes: int = 0
     selection_size: int = 0
     """Updates in the latest selection of any leader, or 0 before the first."""
     check_delay_seconds: float = 0.0
-    """How long the oldest complete upload has awaited its range check."""
+    """How long the oldest complete upload has awaited its norm check."""
     merged_ids: frozenset[str] = frozenset()
     """The clients whose update is only in the sums and takes no spool space, or is about to be."""
 

@@ -37,7 +37,7 @@ _SEAL_PROTECTION_SECONDS = 60.0
 
 _REFUSAL_MESSAGES = {
     "envelope": "the key holders cannot open the envelope, or do not accept its credential",
-    "values": "the update failed the key holders' range check",
+    "values": "the update failed the key holders' norm check",
     "repeated": "the key holders have checked this envelope with another update, or too many of this client",
     "budget": "the client has taken part in as many rounds as its privacy budget permits",
 }
@@ -169,7 +169,7 @@ class OpenRound:
             self.changed.notify()
 
     def record_validation(self, upload: SpooledUpload) -> None:
-        """Admit `upload` or queue its range check if it is complete, or discard it if it failed."""
+        """Admit `upload` or queue its norm check if it is complete, or discard it if it failed."""
         if isinstance(upload.error, SpoolCorruptionError):
             self._drop_damaged_uploads()
         if self.uploads.get(upload.client_id) is not upload or upload.client_id in self.contributions:
@@ -183,7 +183,7 @@ class OpenRound:
     def record_verdicts(self, results: Iterable[tuple[SpooledUpload, CheckResult]]) -> None:
         for upload, result in results:
             if (completion_time := self.unchecked.pop(upload, None)) is None:
-                continue  # It was dropped during its range check.
+                continue  # It was dropped during its norm check.
             assert upload.contribution is not None
             if result.verdict == "accepted":
                 self.contributions[upload.client_id] = upload.contribution

@@ -267,7 +267,7 @@ class UploadService:
             raise upload.error
         if upload.contribution is not None:
             self._state.spool.write_failure = None
-            # The range check needs no slot.
+            # The norm check needs no slot.
             self._state.upload_queue.remove_upload(
                 (open_round.job.job_id, open_round.number, upload.client_id)
             )
