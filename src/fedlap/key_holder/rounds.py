@@ -19,7 +19,7 @@ from fedlap.key_holder.workers.queue import Lane, TaskKind
 from fedlap.key_holder.workers.tasks import RoundSettings
 from fedlap.key_holder.workers.transports import Worker
 from fedlap.protocol.encoding import decode_message
-from fedlap.protocol.errors import NotFoundError, UnavailableError
+from fedlap.protocol.errors import FedlapError, UnavailableError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.key_holder_messages import RoundReference
 from fedlap.runtime.tasks import run_until_first_exit
@@ -116,7 +116,7 @@ class RoundCache:
         """Queue the masks that earlier terms have accepted."""
         for job in state.jobs.values():
             # The job's own requests report its unreadable blobs.
-            with contextlib.suppress(NotFoundError, UnavailableError):
+            with contextlib.suppress(FedlapError):
                 for number in sorted(job.rounds.keys() - {job.released_round}):
                     cached = await self.load_round(job, number)
                     while cached.unread_batches:
