@@ -236,7 +236,7 @@ class RawClient:
             self._send_update(update, slice(offset, None), url)
         else:
             reply = self._send_update(update, is_reply_read=behaviour != "unread_reply")
-            # A credential whose update failed the range check has no second try in that round.
+            # A credential whose update failed the norm check has no second try in that round.
             # RefusalChecker verifies each "budget" answer.
             expected_reasons = ("budget", "repeated") if behaviour == "invalid" else ("budget",)
             if time.time() > self._expiry_times[update.digest]:

@@ -3,19 +3,18 @@
 import pytest
 
 from fedlap.aggregation.evaluation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS
-from fedlap.key_holder import mask_sums
+from fedlap.key_holder import mask_sums, round_sum
 from fedlap.protocol.privacy import DEMO_POLICY
 from tests.audit.test_privacy_checks import list_details, run_job
 
 
 async def test_statistics_that_the_key_holders_alter(tmp_path, monkeypatch):
-    def alter_statistics(*arguments):
-        noise = generate_noise(*arguments)
-        noise[STATISTICS_SUMS[0, -1] :][:1] += 1
-        return noise
+    def alter_statistics(sums, start, *arguments):
+        if start == 0:
+            sums[STATISTICS_SUMS[0, -1] :][:1] += 1
+        mask_sums.finish_sums(sums, start, *arguments)
 
-    generate_noise = mask_sums.generate_noise
-    monkeypatch.setattr(mask_sums, "generate_noise", alter_statistics)
+    monkeypatch.setattr(round_sum, "finish_sums", alter_statistics)
     (detail,) = list_details(await run_job(tmp_path, policy=DEMO_POLICY), "P6")
     assert detail.endswith("expected 0")
 

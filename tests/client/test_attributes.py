@@ -76,10 +76,10 @@ def test_command_names_the_mistake(arguments, expected):
 def test_leader_gets_the_attributes_and_the_task_end_from_the_first_contact_on(monkeypatch):
     reports, record_reports, create_client = [], JobRunner.record_reports, clients.Client
 
-    def keep_reports(runner, new_reports):
+    def keep_reports(runner, new_reports, **options):
         now = time.monotonic()
         reports.extend((item.check_in, now - item.age_seconds) for item in new_reports)
-        return record_reports(runner, new_reports)
+        return record_reports(runner, new_reports, **options)
 
     async def run_schedule(cluster):
         end_time = time.monotonic() + 585

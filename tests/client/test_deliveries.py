@@ -87,10 +87,10 @@ def test_second_width_follows_the_rate_of_a_running_first_upload() -> None:
     assert driver.machine.job.pacer.upload_rate.bytes_per_second is None
 
 
-@pytest.mark.parametrize(("max_stripes", "expected_width"), [(None, 85), (27, 27), (-1, 22), (300, 85)])
+@pytest.mark.parametrize(("max_stripes", "expected_width"), [(None, 64), (27, 27), (-1, 16), (300, 64)])
 def test_update_has_at_most_the_assigned_stripes_within_the_limits_of_the_job(max_stripes, expected_width):
     driver = Driver(create_masked_chain(upload_bits=4), enrolment=ENROLMENT).start()
-    assert (driver.chain.descriptor.masking.min_stripes, driver.chain.descriptor.stripe_count) == (22, 85)
+    assert (driver.chain.descriptor.masking.min_stripes, driver.chain.descriptor.stripe_count) == (16, 64)
     driver.announce(0, {1: None})
     assignments = driver.machine.job.assignments.by_round
     assignments[1] = replace(assignments[1], max_stripes=max_stripes)

@@ -9,14 +9,16 @@ from fedlap.client import events
 from fedlap.client.state import operations as ops
 from fedlap.protocol.device_messages import UploadReply
 from fedlap.protocol.errors import ForbiddenError, IntegrityError, UnavailableError
-from tests.client.machine import AGGREGATORS, Driver, create_chain
+from tests.client.machine import AGGREGATORS, PARAMETER_COUNT, Driver, create_chain
 
 
 def start_measured_client() -> Driver:
     """Return a client at version 4 with round 5 behind it. A step takes 1 s, and a 2-bit upload 5 s."""
     driver = Driver(create_chain(12), installed_version=3).start()
     driver.announce(3, {4: None})
-    driver.feed(ops.TransferMeasured(True, 212_500, 5.0))
+    scheme = driver.machine.job.scheme
+    min_size_bytes = scheme.compute_update_size(PARAMETER_COUNT, scheme.widths[-1])
+    driver.feed(ops.TransferMeasured(True, min_size_bytes, 5.0))
     driver.train_round()
     driver.announce(4)
     driver.count_update(4)
@@ -211,7 +213,11 @@ def test_slow_upload_moves_once_and_then_sends_only_the_missing_ranges() -> None
     driver.end(ops.SendUpdate, error=UnavailableError("far below the usual rate"))
     driver.end(ops.SendUpdate, UploadReply("partial", "i", offset=10, held_ranges=((20, 30), (40, 10**7))))
     second = driver.get_running(ops.SendUpdate)
-    assert (first.usual_rate, second.usual_rate) == (42_500, None)
+    assert first.usual_rate == driver.machine.job.pacer.upload_rate.bytes_per_second > 0
+    assert second.usual_rate is None
+        driver.machine.job.pacer.upload_rate.bytes_per_second,
+        None,
+    )
     assert second.aggregator != first.aggregator and second.ranges == ((10, 20), (30, 40))
 
 

@@ -161,13 +161,14 @@ def test_background_answer_during_the_start_reaches_the_stored_job(driver):
     assert_next_round_starts(driver, True)
 
 
+@pytest.mark.parametrize("may_send", [False, True])
 @pytest.mark.parametrize("interruption", ["kill", "other_job"])
-def test_update_that_the_store_sends_itself_counts_as_stale_without_an_answer(interruption):
-    driver = Driver(CHAIN, installed_version=4).start()
+def test_interrupted_save_counts_as_stale_if_the_store_may_send_the_update(interruption, may_send):
+    driver = Driver(CHAIN, installed_version=4, has_background_uploads=may_send).start()
     driver.manual_types += (ops.SaveUpdate,)
     driver.announce(4, {5: None})
     driver.train_round()
-    assert driver.list_running(ops.SaveUpdate) and driver.record.unanswered_rounds == {5}
+    assert driver.list_running(ops.SaveUpdate) and (5 in driver.record.unanswered_rounds) == may_send
     driver.history = driver.list_actions(ops.LimitTraining)
     if interruption == "kill":
         driver.start()
@@ -177,4 +178,4 @@ def test_update_that_the_store_sends_itself_counts_as_stale_without_an_answer(in
         invite_client(driver, create_chain(0, job_id="second"))
         assert driver.list_actions(events.JobOpened)[-1].job_id == "second"
     invite_client(driver, create_chain(5), {7: None})
-    assert_next_round_starts(driver, True)
+    assert_next_round_starts(driver, may_send)

@@ -296,10 +296,9 @@ def test_falsified_evaluations_sites_and_queues_are_caught(record_directory):
     history.get_records(records.EvaluationPublished).append(
         records.EvaluationPublished(1e12, job_id, 6, 9.0, 0.5)
     )
-    digest = next(
-        key for key, x in load_ledger(split_history(history)[job_id]).updates.items() if x.statistics
-    )[1]
-    change_record(history, records.UpdateCreated, {"digest": digest}, statistics={"loss_difference": 0.123})
+    updates = load_ledger(split_history(history)[job_id]).updates.values()
+    digest = next(update.digest for update in updates if update.loss_difference is not None)
+    change_record(history, records.UpdateCreated, {"digest": digest}, loss_difference=0.123)
     last_id = [*[event for event in events if isinstance(event, StateCollected)][-1].chains][-1]
     events += [
         *(replace(submission, time=0.0, sources=(f"{JOB_ID}@{version}",)) for version in (0, 1)),

@@ -102,6 +102,7 @@ class Device:
                     learner,
                     privacy=profile.privacy,
                     observer=self._record_event,
+                    has_background_uploads=False,
                     **self.client_options,
                 )
                 await self.client.run()

@@ -35,8 +35,14 @@ class Client:
         suspension_seconds: float = 0.0,
         attributes: AttributeValues | None = None,
         get_task_end_time: TaskEndHook | None = None,
+        has_background_uploads: bool = True,
     ) -> None:
-        """`privacy` is that of the access profile. `http` takes its token from `tokens`, if given."""
+        """`privacy` is that of the access profile. `http` takes its token from `tokens`, if given.
+
+        has_background_uploads=False states that `store` never sends an update. An interrupted save_update
+        then costs no resync.
+        """
+        self._has_background_uploads = has_background_uploads
         self._identity = (client_id, coordinator_urls, privacy)
         self._suspension_seconds = suspension_seconds
         self._store, self._tokens = store, tokens
@@ -55,7 +61,10 @@ class Client:
         """Take part in jobs until cancelled, or with stop_after_job until its part in one is over."""
         self._exit = asyncio.get_running_loop().create_future()
         self._machine = ClientMachine(
-            *self._identity, stop_after_job=stop_after_job, suspension_seconds=self._suspension_seconds
+            *self._identity,
+            stop_after_job=stop_after_job,
+            suspension_seconds=self._suspension_seconds,
+            has_background_uploads=self._has_background_uploads,
         )
         self._feed_input(ops.AvailabilityChanged(self._availability is None))
         while self._deferred_answers and not self._exit.done():

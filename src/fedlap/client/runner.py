@@ -84,6 +84,7 @@ async def serve_client(
                     privacy=profile.privacy,
                     availability=availability,
                     observer=observer or log_event,
+                    has_background_uploads=False,
                     tokens=tokens,
                     suspension_seconds=suspension_seconds,
                     attributes=attributes,

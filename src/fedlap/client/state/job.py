@@ -52,7 +52,9 @@ class JobState:
         privacy: PrivacyAccount,
         inactive_jobs: InactiveJobs,
         report_event: events.Observer,
+        has_background_uploads: bool,
     ) -> None:
+        self._has_background_uploads = has_background_uploads
         self._inactive_jobs = inactive_jobs
         self.chain = chain = stored_job.chain
         self._lost_head = stored_job.lost_head
@@ -93,7 +95,7 @@ class JobState:
 
     def stop(self) -> None:
         self.compute.stop()
-        self._unanswered_rounds.update(item.round for item in self._uploads if item.may_be_stale)
+        self._unanswered_rounds.update(self.list_unanswered_rounds())
         self.sync.operation, self._restoration, self._uploads = None, None, []
 
     def replace_privacy(self, privacy: PrivacyAccount) -> None:
@@ -109,8 +111,12 @@ class JobState:
         self._credential_backoff.reset()
 
     def list_unanswered_rounds(self) -> frozenset[int]:
-        return frozenset(
-            (*self._unanswered_rounds, *(item.round for item in self._uploads if item.may_be_stale))
+        """With background uploads, an update may be sent as soon as the store gets it."""
+        return frozenset(self._unanswered_rounds).union(
+            item.round
+            for item in self._uploads
+            if item.may_be_stale
+            or (isinstance(item.operation, ops.SaveUpdate) and self._has_background_uploads)
         )
 
     def list_operations(self) -> Iterator[ops.Operation | None]:

@@ -60,6 +60,7 @@ class ClientMachine:
         *,
         stop_after_job: bool = False,
         suspension_seconds: float = 0.0,
+        has_background_uploads: bool = True,
     ) -> None:
         self.phase: Phase = "loading"
         self.job: JobState | None = None
@@ -68,6 +69,7 @@ class ClientMachine:
         self._refused_credential_digest: str | None = None
         self._stop_after_job = stop_after_job
         self._suspension_seconds = suspension_seconds
+        self._has_background_uploads = has_background_uploads
         self._check_ins = CheckIns(coordinator_urls)
         self._idle_schedule = IdleSchedule(coordinator_urls[0])
         self._idle_event: events.IdleStarted | None = None
@@ -440,7 +442,7 @@ class ClientMachine:
         privacy = self._create_account(chain, record.ledger, snapshot)
         self.job = JobState(
             *(self._client_id, stored_job, stale_blocks, unanswered_rounds),
-            *(privacy, self._inactive_jobs, self._report_event),
+            *(privacy, self._inactive_jobs, self._report_event, self._has_background_uploads),
         )
         return self.job
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fedlap.client.interfaces import PendingUpdate
-from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SaveUpdate, SendUpdate, Sleep
+from fedlap.client.state.operations import DeleteUpdate, Ended, Operation, SendUpdate, Sleep
 from fedlap.client.state.servers import ServerDirectory
 from fedlap.protocol.device_messages import (
     MAX_UNQUEUED_UPLOAD_BYTES,
@@ -174,9 +174,7 @@ class Upload:
 
     @property
     def may_be_stale(self) -> bool:
-        """It holds until the outcome is known, from before the store gets the update: a store may send it."""
-        if isinstance(self.local_operation, SaveUpdate):
-            return True
+        """It holds from before the first request, which waits for the record, until the outcome is known."""
         return self.delivery is not None and (self.local_operation is None or self.unanswered_count > 0)
 
     def advance(
