@@ -215,9 +215,6 @@ def test_slow_upload_moves_once_and_then_sends_only_the_missing_ranges() -> None
     second = driver.get_running(ops.SendUpdate)
     assert first.usual_rate == driver.machine.job.pacer.upload_rate.bytes_per_second > 0
     assert second.usual_rate is None
-        driver.machine.job.pacer.upload_rate.bytes_per_second,
-        None,
-    )
     assert second.aggregator != first.aggregator and second.ranges == ((10, 20), (30, 40))
 
 
