@@ -24,7 +24,7 @@ The config.json of a GGUF job had only `rope_parameters`, which Transformers 4 i
 Comparing the default configurations of 4.57.6 and 5.27.1 showed which keys moved for `llama`, `qwen2` and `qwen3`: `rope_theta` and `rope_scaling`.
 `torch_dtype` had been renamed in 4.56. Both releases read the old RoPE keys, so the file now has only those. With Llama 3's frequency factors, the logits of both are equal to the last digit.
 
-A stored job's config.json is under its signature, and a safetensors checkpoint keeps its own. Neither can be changed, so `job export` warns for them.
+A stored GGUF job's config.json is under its signature and cannot be changed, so `job export` warns for it. A safetensors checkpoint keeps its own config.json, so its export loads wherever it did.
 
 ## `model` beside `--from`
 

@@ -43,7 +43,7 @@ async def load_descriptor(operator, directory, job_id):
 async def test_a_job_without_budget_says_so_after_a_wipe_and_its_remedy_finishes_the_training(tmp_path):
     spec = replace(SPEC, rounds=12, privacy_epsilon=4.0, fleet_size=40)
     (path := tmp_path / "job.toml").write_text(
-        'model = "model"\nrounds = 6\nclients_per_round = 2\nprivacy_epsilon = 8\nfleet_size = 2\n'
+        "rounds = 6\nclients_per_round = 2\nprivacy_epsilon = 8\nfleet_size = 2\n"
     )
 
     async def wait_for_remedy():

@@ -15,7 +15,7 @@ from fedlap.aggregation.sizing.planning import describe_privacy
 from fedlap.model.assets import CONFIG_FILE_NAME, read_json_object
 from fedlap.model.exporter import list_export_blobs, stage_export, write_export
 from fedlap.model.importer import InspectModel
-from fedlap.model.provenance import describe_unfinished_version
+from fedlap.model.provenance import describe_unfinished_version, read_provenance
 from fedlap.model.tensor_file import Chunk
 from fedlap.operations.job_control.job_file import (
     UNSUBMITTED_JOB_ID,
@@ -253,7 +253,8 @@ async def export_job(
     warn_if_unfinished(export.version, export.round_count)
     warn_if_diverged(await client.get_job(export.job_id))
     config = read_json_object(output_directory / CONFIG_FILE_NAME)
-    if "rope_parameters" in config and "rope_theta" not in config:
+    # Earlier releases wrote that key for a GGUF file. Any other config.json is the user's own.
+    if "rope_parameters" in config and read_provenance(output_directory).descriptor.layout.base_file:
         logger.warning(
             "load this export with Transformers 5 or later: release 4 ignores `rope_parameters` in the "
             "job's config.json, and silently computes other results"
