@@ -15,7 +15,8 @@ constexpr int kMaxMeasurementCount = 5;
 }  // namespace
 
 void EngineLearner::apply_resources() {
-  control_.thread_count = resources_.thread_count.load(), control_.memory_bytes = resources_.memory_bytes.load();
+  control_.thread_count = resources_.thread_count.load(),
+  control_.memory_bytes = resources_.memory_bytes.load();
 }
 
 // Jobs with one account and the same periods continue one another.
@@ -33,18 +34,22 @@ LoadResult EngineLearner::load_model(const std::vector<BlockRevision>& blocks, d
   } catch (const Error&) {  // Without it, a chat may move between training and evaluation.
   }
   saved_history_ = encode_history(history);
-  trainer_.emplace(*job_, std::make_shared<const ModelFile>(files_.base_path), view_text(MappedFile(files_.template_path).get_bytes()),
-                   chats_, control_, std::move(history));
+  trainer_.emplace(*job_, std::make_shared<const ModelFile>(files_.base_path),
+                   view_text(MappedFile(files_.template_path).get_bytes()), chats_, control_,
+                   std::move(history));
   checksums_.resize(blocks.size());
   const double start_time = environment_.get_time();
   for (size_t block = 0; block < blocks.size(); ++block) set_block(block, blocks[block], true);
   speed_.set_block_seconds = (environment_.get_time() - start_time) / blocks.size();
   // The backward pass ends at the trained block, so the time is linear in its index.
-  const double last_seconds = measure_step(blocks.size() - 1), first_seconds = std::max(measure_step(0), last_seconds);
+  const double last_seconds = measure_step(blocks.size() - 1),
+               first_seconds = std::max(measure_step(0), last_seconds);
   for (size_t block = 0; block < blocks.size(); ++block) {
-    speed_.step_seconds.push_back(first_seconds + (last_seconds - first_seconds) * block / std::max<size_t>(blocks.size() - 1, 1));
+    speed_.step_seconds.push_back(first_seconds + (last_seconds - first_seconds) * block /
+                                                      std::max<size_t>(blocks.size() - 1, 1));
   }
-  speed_.evaluation_seconds = first_seconds * (count_sample_tokens(*job_, first_seconds) + kExampleTokens) / count_step_tokens(*job_);
+  speed_.evaluation_seconds =
+      first_seconds * (count_sample_tokens(*job_, first_seconds) + kExampleTokens) / count_step_tokens(*job_);
   if (job_->is_private()) return {speed_, true};
   trainer_->refresh_chats(unix_seconds);
   return {speed_, trainer_->has_examples()};
@@ -68,7 +73,9 @@ void EngineLearner::set_block(int block, const BlockRevision& revision, bool sho
   checksums_[block].clear();
   StoredBlock stored;
   if (const auto& file = revision.stored.file) {
-    stored = {count_stored_stripes(*job_), {nullptr, file->get_descriptor(), 0, int64_t(view_bytes(revision.stored.values).size())}, file};
+    stored = {count_stored_stripes(*job_),
+              {nullptr, file->get_descriptor(), 0, int64_t(view_bytes(revision.stored.values).size())},
+              file};
   }
   trainer_->get_model().set_block(block, stored);
   if (should_verify && trainer_->get_model().compute_checksum(block) != revision.checksum) {
@@ -79,29 +86,35 @@ void EngineLearner::set_block(int block, const BlockRevision& revision, bool sho
 
 void EngineLearner::set_provisional_block(int block, const BlockRevision& revision) {
   const Masking& masking = *job_->masking;
-  const double square = std::inner_product(previous_delta_.begin(), previous_delta_.end(), previous_delta_.begin(), 0.0, std::plus(),
-                                           [](double left, double right) { return left * right; });
+  const double square =
+      std::inner_product(previous_delta_.begin(), previous_delta_.end(), previous_delta_.begin(), 0.0,
+                         std::plus(), [](double left, double right) { return left * right; });
   if (!(square > 0)) return;
-  const double clip_factor = std::min(masking.clip_level * masking.scale / std::sqrt(square / previous_delta_.size()), 1.0);
+  const double clip_factor =
+      std::min(masking.clip_level * masking.scale / std::sqrt(square / previous_delta_.size()), 1.0);
   const float rate = std::min(job_->server_learning_rate * masking.rate_factor, 1.0) * clip_factor;
   const std::vector<float> trained_values = trainer_->get_model().read_trained_values(block);
   const int stripe_count = revision.stored.file ? count_stored_stripes(*job_) : masking.max_stripes;
   const size_t parameter_count = job_->blocks[block].parameter_count;
-  const auto values = std::make_shared<std::vector<uint16_t>>(revision.stored.values.begin(), revision.stored.values.end());
+  const auto values =
+      std::make_shared<std::vector<uint16_t>>(revision.stored.values.begin(), revision.stored.values.end());
   values->resize(count_values(parameter_count, stripe_count));
   size_t stored_index = 0, trained_index = 0;
   visit_runs(0, parameter_count, stripe_count, [&](size_t, size_t count, int stripe) {
     for (size_t index = 0; stripe < masking.max_stripes && index < count; ++index, ++trained_index) {
-      (*values)[stored_index + index] = round_to_16_bits(trained_values[trained_index] + rate * previous_delta_[trained_index], job_->block_type);
+      (*values)[stored_index + index] = round_to_16_bits(
+          trained_values[trained_index] + rate * previous_delta_[trained_index], job_->block_type);
     }
     stored_index += count;
   });
   checksums_[block].clear();
-  trainer_->get_model().set_block(block, {stripe_count, {values->data(), -1, 0, int64_t(view_bytes(*values).size())}, values});
+  trainer_->get_model().set_block(
+      block, {stripe_count, {values->data(), -1, 0, int64_t(view_bytes(*values).size())}, values});
 }
 
 std::optional<double> EngineLearner::compare_reference(const RoundPlan& plan) {
-  const std::vector<Example> sample = trainer_->draw_held_out_sample(plan.round, count_sample_tokens(*job_, speed_.step_seconds[0]));
+  const std::vector<Example> sample =
+      trainer_->draw_held_out_sample(plan.round, count_sample_tokens(*job_, speed_.step_seconds[0]));
   const std::optional<double> loss = trainer_->compute_mean_loss(sample);
   if (!loss || !std::isfinite(*loss)) return loss;
   for (const auto& [block, revision] : *plan.reference_blocks) set_block(block, revision, false);
@@ -129,7 +142,8 @@ RoundOutput EngineLearner::train_block(const RoundPlan& plan) {
     ++output.step_count;
   }
   RoundResult result = trainer_->finish_round();
-  output.loss = result.loss, output.token_count = result.token_count, output.target_count = result.target_count;
+  output.loss = result.loss, output.token_count = result.token_count,
+  output.target_count = result.target_count;
   if (output.step_count) output.delta = std::move(result.delta);
   return output;
 }
@@ -157,8 +171,10 @@ RoundOutput EngineLearner::run_round(const RoundPlan& plan) try {
   throw;
 }
 
-void EngineLearner::save_history() {
+void EngineLearner::prepare_round(double unix_seconds) {
   control_.check_cancellation();
+  // The first parse is slow, and would take the time of a private round.
+  if (!std::exchange(has_read_chats_, true) && job_->is_private()) trainer_->refresh_chats(unix_seconds);
   const Bytes bytes = encode_history(trainer_->get_history());
   if (bytes != saved_history_) directory_.write_checked_file(get_history_name(), bytes);
   saved_history_ = bytes;

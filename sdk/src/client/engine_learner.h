@@ -9,13 +9,18 @@ namespace fedlap::sdk {
 class EngineLearner : public Learner {
  public:
   // `resources` has the host's current thread count and memory. All references must outlive the learner.
-  EngineLearner(Environment& environment, Directory& directory, std::shared_ptr<const JobDescriptor> job, LearnerFiles files,
-                ChatSource& chats, const ComputeControl& resources)
-      : environment_(environment), directory_(directory), job_(std::move(job)), files_(std::move(files)), chats_(chats), resources_(resources) {}
+  EngineLearner(Environment& environment, Directory& directory, std::shared_ptr<const JobDescriptor> job,
+                LearnerFiles files, ChatSource& chats, const ComputeControl& resources)
+      : environment_(environment),
+        directory_(directory),
+        job_(std::move(job)),
+        files_(std::move(files)),
+        chats_(chats),
+        resources_(resources) {}
 
   LoadResult load_model(const std::vector<BlockRevision>& blocks, double unix_seconds) override;
   RoundOutput run_round(const RoundPlan& plan) override;
-  void save_history() override;
+  void prepare_round(double unix_seconds) override;
   void cancel_calls() override { control_.is_cancelled = true; }
 
  private:
@@ -38,6 +43,7 @@ class EngineLearner : public Learner {
   LearnerSpeed speed_{};
   std::vector<Digest> checksums_;  // Of the model's blocks. It is empty for a provisional or unknown one.
   Bytes saved_history_;
+  bool has_read_chats_ = false;
   int previous_round_ = 0;
   std::vector<float> previous_delta_;
 };

@@ -42,14 +42,14 @@ struct RoundOutput {
   bool has_used_all_examples = false;
 };
 
-// One worker calls load_model, and then run_round and save_history for each round.
+// One worker calls load_model, and then prepare_round and run_round in turn.
 class Learner {
  public:
   virtual ~Learner() = default;
   virtual LoadResult load_model(const std::vector<BlockRevision>& blocks, double unix_seconds) = 0;
   virtual RoundOutput run_round(const RoundPlan& plan) = 0;
-  // Stores what the trainer remembers about the chats. It follows a round, so that its fsync delays no result.
-  virtual void save_history() = 0;
+  // Parses new chats, and stores what the trainer remembers about them. Nothing waits for it.
+  virtual void prepare_round(double unix_seconds) = 0;
   // Any thread may call it. The running call and all later ones throw.
   virtual void cancel_calls() = 0;
 };

@@ -23,7 +23,8 @@ struct Pace {
 class Rounds {
  public:
   // `budget` is null unless the job is private. All references must outlive it.
-  Rounds(Context& context, std::shared_ptr<const JobDescriptor> job, const ManifestChain& chain, ModelSync& sync, Budget* budget);
+  Rounds(Context& context, std::shared_ptr<const JobDescriptor> job, const ManifestChain& chain,
+         ModelSync& sync, Budget* budget);
   ~Rounds();
 
   // suspended_seconds is the time since the previous call in which the process did not run.
@@ -52,7 +53,9 @@ class Rounds {
   };
 
   void advance_load();
-  void start_round(const Assignment& assignment, std::optional<std::map<int, BlockRevision>> reference_blocks, double lead_seconds);
+  void prepare_round();
+  void start_round(const Assignment& assignment, std::optional<std::map<int, BlockRevision>> reference_blocks,
+                   double lead_seconds);
   void start_next_round(const std::map<int, Assignment>& assignments);
   bool advance_round(Round& round);
   bool start_encoding(Round& round);

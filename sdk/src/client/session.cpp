@@ -5,7 +5,8 @@ namespace {
 
 constexpr uint64_t kMaxDescriptorSizeBytes = 16 << 20;
 constexpr size_t kMaxOtherJobCount = 32;
-constexpr double kDeliveryStallCount = 8, kMaxOutageStallCount = 30, kMaxFinishingSeconds = 3600;
+constexpr double kDeliveryStallCount = 8, kMaxOutageStallCount = 30, kMaxFinishingSeconds = 3600,
+                 kDeclinedSeconds = 3600;
 
 }  // namespace
 
@@ -42,8 +43,9 @@ void Session::open_job(const std::string& job_id) {
 void Session::close_job(const Digest& next_descriptor_digest) {
   if (job_) {
     if (other_jobs_.size() == kMaxOtherJobCount) other_jobs_.erase(other_jobs_.begin());
-    other_jobs_[job_->get_job_id()] = {context_.store.get_record().contributed_round_count,
-                                       job_->is_declined()};
+    other_jobs_[job_->get_job_id()] = {
+        context_.store.get_record().contributed_round_count,
+        job_->is_declined() ? context_.environment.get_time() + kDeclinedSeconds : -INFINITY};
     job_.reset();
   }
   if (context_.store.get_record().descriptor_digest != next_descriptor_digest)
@@ -74,7 +76,7 @@ std::optional<double> Session::advance(bool is_available, double suspended_secon
   if (environment.is_due(task_end_time_)) return 0;
   if (enroller_ && enroller_->advance()) {
     // The new policy may permit a job that the old one did not.
-    for (auto& [job_id, other_job] : other_jobs_) other_job.is_declined = false;
+    for (auto& [job_id, other_job] : other_jobs_) other_job.declined_until = -INFINITY;
     if (job_) job_->apply_profile();
   }
   if (context_.profile.token.empty()) {
@@ -189,7 +191,7 @@ void Session::advance_check_ins(bool is_available) {
   std::vector<std::string> declined_job_ids;
   for (const auto& [job_id, other_job] : other_jobs_) {
     other_job_rounds.add_member(job_id, other_job.contributed_round_count);
-    if (other_job.is_declined) declined_job_ids.push_back(job_id);
+    if (context_.environment.get_time() < other_job.declined_until) declined_job_ids.push_back(job_id);
   }
   body.add_member("format_version", kJobFormat)
       .add_member("is_invited", context_.is_invited)

@@ -30,7 +30,7 @@ class Session {
   };
   struct OtherJob {
     int contributed_round_count;
-    bool is_declined;
+    double declined_until;  // The cause may pass.
   };
 
   void open_job(const std::string& job_id);

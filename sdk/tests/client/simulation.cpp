@@ -164,7 +164,7 @@ class Simulation::VirtualWorker : public Worker {
   Queue& queue_;
 };
 
-// Its rounds take no time, and run_tasks delays them.
+// Its calls take no time, and run_tasks delays them.
 class Simulation::FakeLearner : public Learner {
  public:
   explicit FakeLearner(Simulation& simulation) : simulation_(simulation) {}
@@ -188,7 +188,7 @@ class Simulation::FakeLearner : public Learner {
     return {std::vector<float>(value_count, value), value, value, size, size, size, size == 1};
   }
 
-  void save_history() override {}
+  void prepare_round(double) override {}
   void cancel_calls() override {}
 
  private:
@@ -239,14 +239,12 @@ bool Simulation::deliver_responses() {
 
 // Returns whether a task has run.
 bool Simulation::run_tasks() {
-  const double delays[] = {0, 6 * kStepSeconds, 2 * kPeriodSeconds, INFINITY, 1, 1};
+  const double delays[] = {0, 3 * kStepSeconds, kPeriodSeconds, INFINITY, 1, 1};
   for (Queue& queue : queues_) {
     if (queue.tasks.empty() || now < queue.start_time + (&queue == learner_queue_ ? delays[int(chats)] : 0))
       continue;
     running_queue_ = &queue;
-    // A round and its save_history run together.
-    for (int count = &queue == learner_queue_ ? 2 : 1; count > 0; --count)
-      queue.tasks.front()(), queue.tasks.pop_front();
+    queue.tasks.front()(), queue.tasks.pop_front();
     queue.start_time = now;
     return true;
   }
