@@ -42,21 +42,27 @@ LoadResult EngineLearner::load_model(const std::vector<BlockRevision>& blocks, d
   for (size_t block = 0; block < blocks.size(); ++block) set_block(block, blocks[block], true);
   speed_.set_block_seconds = (environment_.get_time() - start_time) / blocks.size();
   // The backward pass ends at the trained block, so the time is linear in its index.
-  const double last_seconds = measure_step(blocks.size() - 1),
-               first_seconds = std::max(measure_step(0), last_seconds);
+  const size_t pass_tokens = std::max(count_step_tokens(*job_), count_packed_tokens(*job_));
+  const double last_seconds = measure_step(blocks.size() - 1, pass_tokens),
+               first_seconds = std::max(measure_step(0, pass_tokens), last_seconds);
+  speed_.single_step_seconds = pass_tokens > count_step_tokens(*job_)
+                                   ? std::max(measure_step(0, count_step_tokens(*job_)), first_seconds)
+                                   : first_seconds;
   for (size_t block = 0; block < blocks.size(); ++block) {
     speed_.step_seconds.push_back(first_seconds + (last_seconds - first_seconds) * block /
                                                       std::max<size_t>(blocks.size() - 1, 1));
   }
-  speed_.evaluation_seconds =
-      first_seconds * (count_sample_tokens(*job_, first_seconds) + kExampleTokens) / count_step_tokens(*job_);
+  speed_.evaluation_seconds = speed_.single_step_seconds *
+                              (count_sample_tokens(*job_, first_seconds) + kExampleTokens) /
+                              count_step_tokens(*job_);
   if (job_->is_private()) return {speed_, true};
   trainer_->refresh_chats(unix_seconds);
   return {speed_, trainer_->has_examples()};
 }
 
-double EngineLearner::measure_step(int block) {
-  const size_t token_count = std::min(count_step_tokens(*job_), kMaxPassTokens);
+// Returns the seconds for the nominal tokens of one step, in a pass of token_count tokens.
+double EngineLearner::measure_step(int block, size_t token_count) {
+  token_count = std::min(token_count, kMaxPassTokens);
   double min_seconds = INFINITY, total_seconds = 0;
   for (int count = 0; count < kMaxMeasurementCount && total_seconds < kMinMeasurementSeconds; ++count) {
     trainer_->start_round(block, count);
@@ -135,7 +141,7 @@ RoundOutput EngineLearner::train_block(const RoundPlan& plan) {
     // The first step may end one step late, within the round's grace.
     const double stop_time = plan.stop_time + (output.step_count ? 0 : speed_.step_seconds[block]);
     const double max_token_count = std::min((stop_time - start_time) / token_seconds, 1e9);
-    if (max_token_count < kMinStepTokens && output.step_count) break;
+    if (max_token_count < kExampleTokens / 2 && output.step_count) break;
     const size_t token_count = trainer_->train_step(std::max<double>(max_token_count, kMinStepTokens));
     if ((output.has_used_all_examples = token_count == 0)) break;
     token_seconds = std::max(environment_.get_time() - start_time, 1e-6) / token_count;

@@ -27,7 +27,7 @@ class EngineLearner : public Learner {
   void apply_resources();
   void set_block(int block, const BlockRevision& revision, bool should_verify);
   void set_provisional_block(int block, const BlockRevision& revision);
-  double measure_step(int block);
+  double measure_step(int block, size_t token_count);
   std::optional<double> compare_reference(const RoundPlan& plan);
   RoundOutput train_block(const RoundPlan& plan);
   std::string get_history_name() const;

@@ -17,8 +17,10 @@ struct BlockRevision {
 // Measured without a chat.
 struct LearnerSpeed {
   double set_block_seconds;
-  std::vector<double> step_seconds;  // By block, for the nominal tokens of one step.
-  double evaluation_seconds;         // Without its changes of blocks.
+  std::vector<double>
+      step_seconds;  // By block, for the nominal tokens of one step. A private job packs several into a pass.
+  double single_step_seconds;  // Of the slowest block, if one step has a pass of its own.
+  double evaluation_seconds;   // Without its changes of blocks.
 };
 
 struct LoadResult {

@@ -147,7 +147,7 @@ void Rounds::start_round(const Assignment& assignment,
   const double train_seconds = finished_pace_ && !budget_ ? finished_pace_->train_seconds
                                                           : lead_seconds + job_->local_steps * step_seconds;
   pace_ = {assignment.round, train_seconds,
-           budget_ ? compute_grace_seconds(assignment.round) + encoding_seconds_ : encoding_seconds_};
+           budget_ ? compute_grace_seconds() + encoding_seconds_ : encoding_seconds_};
   skipped_rounds_.clear();
 }
 
@@ -170,7 +170,7 @@ bool Rounds::advance_round(Round& round) {
     // Its update would spend budget on almost no chats.
     if (budget_ && round.suspended_seconds > kMaxSuspendedShare * (environment.get_time() - round.start_time))
       return false;
-    round.phase = Phase::kFinishing, round.end_time = environment.get_time() + compute_grace_seconds(number);
+    round.phase = Phase::kFinishing, round.end_time = environment.get_time() + compute_grace_seconds();
   }
   if (round.phase == Phase::kFinishing)
     return (budget_ && !environment.is_due(round.end_time)) || start_encoding(round);
@@ -263,8 +263,8 @@ double Rounds::compute_step_seconds(int round, double lead_seconds) const {
              : measured_seconds;
 }
 
-double Rounds::compute_grace_seconds(int round) const {
-  return budget_ ? kGraceStepCount * load_->speed.step_seconds[job_->get_block(round)] + kMarginSeconds : 0;
+double Rounds::compute_grace_seconds() const {
+  return budget_ ? kGraceStepCount * load_->speed.single_step_seconds + kMarginSeconds : 0;
 }
 
 // A slow processor gains no steps from a smaller update, so it reserves the time of one that fills
@@ -273,7 +273,7 @@ double Rounds::compute_stop_time(const Assignment& assignment) const {
   const int stripe_count = choose_stripe_count(
       assignment, std::isinf(assignment.transfer_seconds) ? 0 : assignment.transfer_seconds);
   return assignment.deadline - estimate_upload_seconds(assignment.round, stripe_count) - encoding_seconds_ -
-         compute_grace_seconds(assignment.round) - kMarginSeconds;
+         compute_grace_seconds() - kMarginSeconds;
 }
 
 double Rounds::estimate_upload_seconds(int round, int stripe_count) const {

@@ -62,7 +62,7 @@ class Rounds {
   RoundOutput collect_output(Round& round);
   Statistics create_statistics(int round, const RoundOutput& output);
   double compute_step_seconds(int round, double lead_seconds) const;
-  double compute_grace_seconds(int round) const;
+  double compute_grace_seconds() const;
   double compute_stop_time(const Assignment& assignment) const;
   double estimate_upload_seconds(int round, int stripe_count) const;
   int choose_stripe_count(const Assignment& assignment, double upload_seconds) const;

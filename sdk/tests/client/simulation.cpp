@@ -171,7 +171,7 @@ class Simulation::FakeLearner : public Learner {
 
   LoadResult load_model(const std::vector<BlockRevision>&, double) override {
     simulation_.learner_queue_ = simulation_.running_queue_;
-    return {{0.1, {kStepSeconds, kStepSeconds}, kStepSeconds}, true};
+    return {{0.1, {kStepSeconds, kStepSeconds}, kStepSeconds, kStepSeconds}, true};
   }
 
   RoundOutput run_round(const RoundPlan& plan) override {
