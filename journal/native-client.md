@@ -56,6 +56,8 @@ Private and other jobs share one round. They differ in whether a result waits fo
 
 On a real cluster, the first version sent only 70 to 90% of the stripes over loopback: it took an upload's latency for a low rate. A stripe is now given up only to save more than 3% of a round.
 It also spent whole rounds on 8 tokens when its thread started late. The first step may now use the grace.
+Measuring one step of 128 tokens made private rounds 1.6 times too long, because real passes pack three. On a 4-bit SmolLM2, a budget of 2,560 tokens got 3,870 to 5,034. With a packed measurement it gets 2,210 to 3,354, in 16 rounds of two clients.
+Those clients peaked at 155 MB, with the Python host.
 
 ## Idle check-ins
 

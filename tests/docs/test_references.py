@@ -10,7 +10,15 @@ from fedlap.cli.main import app
 from fedlap.protocol.job import JobSpec
 
 ROOT = Path(__file__).parents[2]
-README_DIRECTORIES = [".", "examples/javascript", "tests", "benchmarks", "benchmarks/promise_check", "deploy"]
+README_DIRECTORIES = [
+    ".",
+    "sdk",
+    "examples/javascript",
+    "tests",
+    "benchmarks",
+    "benchmarks/promise_check",
+    "deploy",
+]
 MANUAL_PAGES = [
     *(ROOT / name / "README.md" for name in README_DIRECTORIES),
     *sorted(ROOT.glob("src/fedlap/*/README.md")),
