@@ -15,7 +15,7 @@ from fedlap.transport.config import write_access_profile
 from tests.engine import test_cluster as engine_cluster
 from tests.issuer.fleet import SERVICE, Fleet
 from tests.support.checkpoints import ENGINE_SIZES, create_checkpoint, write_chats
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.gguf_files import write_gguf
 from tests.training.test_job_commands import run_command
 
@@ -108,6 +108,31 @@ async def test_private_job_with_a_python_client_a_hanging_chat_source_and_kills(
         )
         sizes = {path.stat().st_size for path in Path(name).iterdir()}
         assert (Path("base.gguf").stat().st_size in sizes) == (name != "seeded")
+
+
+async def test_clients_move_between_two_jobs_and_outlast_an_aggregator(tmp_path, monkeypatch, library_path):
+    monkeypatch.chdir(tmp_path)
+    async with run_cluster(tmp_path / "cluster", aggregator_count=2) as cluster:
+        job_ids = [
+            await submit_job(rounds=10, clients_per_round=2, name=name) for name in ("first", "second")
+        ]
+
+        async def list_versions():
+            return [len((await cluster.operator.get_job(job_id)).history) for job_id in job_ids]
+
+        async def has_versions(count):
+            return sum(await list_versions()) >= count
+
+        with NativeClients(library_path) as clients:
+            for name in ("a", "b", "c"):
+                clients.start_client(
+                    name, {"profile": cluster.create_profile("device", name)}, "--job-count", "9"
+                )
+            await wait_until(lambda: has_versions(2), 120)
+            cluster.kill_node("aggregator-1")
+            await wait_until(lambda: has_versions(20), 200)
+            assert [process.poll() for process in clients.processes.values()] == [None] * 3
+    assert any(len(list_events(name, "job_opened")) > 1 for name in clients.processes)
 
 
 async def test_loss_falls_in_a_job_without_noise_and_an_evaluation_shows_it(cluster, library_path):

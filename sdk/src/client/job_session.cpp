@@ -159,8 +159,9 @@ std::string JobSession::describe_job(JsonObject& check_in, bool is_available) {
     check_in.add_member("pace", describe_pace(rounds_->get_pace()))
         .add_member("finished_pace", describe_pace(rounds_->get_finished_pace()));
   const bool is_ready = is_loaded && (missing_bytes == 0 || !assignments_.empty());
-  return job_id_ + (is_declined() ? " declined" : "") + (is_loaded ? " loaded" : "") +
-         (is_ready ? " ready" : "") + (rounds_ && rounds_->get_pace() ? " paced" : "");
+  return context_.store.get_record().descriptor_digest + (is_declined() ? " declined" : "") +
+         (is_loaded ? " loaded" : "") + (is_ready ? " ready" : "") +
+         (rounds_ && rounds_->get_pace() ? " paced" : "");
 }
 
 }  // namespace fedlap::sdk

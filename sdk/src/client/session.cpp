@@ -132,7 +132,8 @@ void Session::apply_reply(const CheckInReply& reply) {
   const bool is_restored =
       is_own_job && reply.job->is_finished && reply.job->latest_version < job_->get_latest_version();
   // The manifests of a reply to a request about another job start at version 0.
-  if (is_own_job && !is_restored && requested_job_id_ == job_->get_job_id()) job_->apply_reply(reply);
+  if (is_own_job && !is_restored && requested_descriptor_ == reply.job->descriptor_digest)
+    job_->apply_reply(reply);
   reply_time_ = environment.get_time(), unanswered_run_count_ = 0;
   for (auto item = other_jobs_.begin(); item != other_jobs_.end();) {
     item =
@@ -202,7 +203,7 @@ void Session::advance_check_ins(bool is_available) {
       .add_member("download_bytes_per_second", context_.download_rate.get_rate());
   if (const double seconds = task_end_time_ - context_.environment.get_time(); seconds <= 1e7)
     body.add_member("task_end_seconds", std::max(seconds, 0.0));
-  summary_ = summary, requested_job_id_ = job_ ? job_->get_job_id() : "";
+  summary_ = summary, requested_descriptor_ = job_ ? context_.store.get_record().descriptor_digest : "";
   check_ins_.start_check_in(body.get_text(), wait_seconds, !context_.is_invited);
 }
 

@@ -53,7 +53,8 @@ class Session {
   Phase phase_ = Phase::kAsking;
   double phase_end_time_ = INFINITY, task_end_time_ = INFINITY, reply_time_ = 0;
   int unanswered_run_count_ = 0;
-  std::string summary_, requested_job_id_;  // Of the latest check-in.
+  std::string summary_;          // Of the latest check-in.
+  Digest requested_descriptor_;  // Of its job.
 
   std::optional<JobAnnouncement> next_job_;  // It replaces job_ once the uploads have ended.
   double job_change_time_ = INFINITY;        // By then it does so anyway.

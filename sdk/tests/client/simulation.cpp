@@ -43,6 +43,11 @@ Service::Service(int round_count, const json& masking_changes) {
     ModelFile(get_fixture_path("training/static_root/base.gguf"))
         .read_values(job.blocks[block], 0, blocks[block]);
   }
+  for (const int block : {0, 1}) {
+    files_["/v1/revisions/" + job.base->blocks[block] + "/stripes-" +
+           std::to_string(job.masking->max_stripes)] =
+        encode_patch(blocks[block], job.masking->max_stripes, false);
+  }
   checksums = {{job.base->blocks[0], job.base->blocks[1]}};
   json manifest = {{"job_id", job.job_id}, {"parent", job.digest}, {"version", 0}, {"blocks", checksums[0]}};
   manifests_.push_back(manifest.dump());

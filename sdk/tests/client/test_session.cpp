@@ -135,6 +135,36 @@ TEST_CASE("after a power loss at any operation the ledger covers what was sent a
   CHECK(kill_index > 150);
 }
 
+TEST_CASE("a disk that is full for a while costs rounds but sends nothing unpaid") {
+  struct FullDirectory : FaultyDirectory {
+    using FaultyDirectory::FaultyDirectory;
+    void append_file(const std::string& name, ByteView bytes) override {
+      const bool is_full = is_disk_full();
+      FaultyDirectory::append_file(name, bytes.subspan(0, bytes.size() / (1 + is_full)));
+      if (is_full) throw_error(ErrorCode::kStorage, "no space is left");
+    }
+    std::function<bool()> is_disk_full;
+  };
+  for (const double full_time : {0.0, 0.07, 12.0, 20.0, 26.0, 39.0}) {
+    CAPTURE(full_time);
+    Fixture fixture(6);
+    fixture.directory.reset();
+    FullDirectory directory(fixture.temporary.path, INT32_MAX);
+    double& now = fixture.simulation.now;
+    directory.is_disk_full = [&] { return now >= full_time && now < full_time + 10; };
+    int failure_count = 0;
+    for (; catch_error_code([&] { fixture.simulation.run_client(directory); }) == ErrorCode::kStorage;
+         now += 5)
+      ++failure_count;
+    CHECK(failure_count + fixture.simulation.count_events("no space") > 0);
+    CHECK(fixture.simulation.count_events(R"("version":6,"is_installed":true)") == 1);
+    CHECK(fixture.service.counted_updates.count(6));
+    Store store(directory);
+    for (const auto& [round, factor] : fixture.service.norm_factors)
+      CHECK(store.get_ledger().jobs[fixture.service.job.digest].round_costs.count(round));
+  }
+}
+
 TEST_CASE("an update goes to another aggregator after a failure and again after a lost receipt") {
   Fixture fixture;
   std::string failed_host;
@@ -151,6 +181,27 @@ TEST_CASE("an update goes to another aggregator after a failure and again after 
   CHECK(fixture.service.incarnation == "second");
   CHECK(fixture.list_counted_rounds() == std::vector{1, 2, 3, 4, 5});
   CHECK(fixture.find_request_time("stripes-") == INFINITY);
+}
+
+TEST_CASE("an invited client moves to another job with its base and its spent budget") {
+  Fixture fixture(5);
+  Service next(3);
+  fixture.simulation.intercept_request = [&](const LoggedRequest& request, const Forward& forward) {
+    if (fixture.simulation.now < 45) return forward();
+    std::optional<Response> response = next.answer_request(request, fixture.simulation.now);
+    if (response && request.has_path("check-in"))
+      response->body.replace(response->body.find("epoch") + 7, 1, "2");
+    return response;
+  };
+  fixture.simulation.run_client(*fixture.directory);
+  CHECK(fixture.list_counted_rounds() == std::vector{1, 2, 3});
+  CHECK(next.counted_updates.size() == 3);
+  CHECK(fixture.simulation.count_events(R"("version":3,"is_installed":true)") == 1);
+  CHECK(fixture.find_request_time(next.job.base->file->digest.c_str(), 45) == INFINITY);
+  CHECK(fixture.find_request_time("stripes-", 45) < 46);  // The outcome of round 3 is unknown.
+  CHECK(fixture.find_request_time(R"("spent_cost":0.0})") < 1);
+  CHECK(fixture.find_request_time(R"("spent_cost":0.0})", 45) == INFINITY);
+  CHECK(fixture.directory->list_files("manifests-").size() == 1);
 }
 
 TEST_CASE("a broken download continues and a wrong one is repeated") {
