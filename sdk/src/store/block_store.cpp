@@ -1,5 +1,7 @@
 #include "store/block_store.h"
 
+#include <sys/mman.h>
+
 #include "codec/stripes.h"
 
 namespace fedlap::sdk {
@@ -52,6 +54,8 @@ StoredValues BlockStore::open_values(int block, const Digest& checksum) {
     const size_t value_count = count_values(job_.blocks.at(block).parameter_count, stripe_count_);
     if (bytes.size() != 2 * value_count)
       throw_error(ErrorCode::kIntegrity, "the file ", name, " has the wrong size");
+    // The engine reads the descriptor, so the mapping need not stay resident.
+    madvise(const_cast<uint8_t*>(bytes.data()), file->get_bytes().size(), MADV_DONTNEED);
     return {file, {reinterpret_cast<const uint16_t*>(bytes.data()), value_count}};
   } catch (const Error&) {
     directory_.remove_file(name);
