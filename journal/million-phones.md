@@ -74,7 +74,7 @@ The workers grew from 11 to 33 GB there.
 
 ## Where the time went
 
-[`account_rounds.py`](experiments/account_rounds.py) gives each round's period, commit and counted work, the cause of each uncounted assignment, and the split of the clients' invited time.
+`experiments/account_rounds.py`, which commit 5ec8c67f has, gave each round's period, commit and counted work, the cause of each uncounted assignment, and the split of the clients' invited time.
 With a thirteenth of the fleet and both faults, the same commit had a ratio of 1.04. So the miss at full size was not the scheduler's. There the median upload ended 3 to 8 s after its training,
 against 1.9 s in the small run, and 40 to 130 updates a round missed the seal. The machine was out of CPU time in each round's bursts.
 

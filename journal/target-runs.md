@@ -1,7 +1,7 @@
 # The target's runs
 
 The plan was one run of each long scenario, on one commit. `shared_fleet` ran on 56a97a04. The real size needed two fixes, so it and the other runs on separate machines ran on 0c33e24d.
-All had emulated trainers. `experiments/account_rounds.py` gives the rows below.
+All had emulated trainers. `experiments/account_rounds.py`, which commit 5ec8c67f has, gave the rows below.
 
 ## The questions for separate machines
 

@@ -4,6 +4,7 @@
 Per counted work, that is 1.16 to 1.20 times the limit. Clients trained for 70% of their time and waited for a version for 13 to 14%. Most of the last uploads followed a long training or a late start.
 
 Commit e61fc5bd ran three times on an otherwise idle virtual machine with 32 AMD EPYC cores, alternating with [release 0.5.0](cost-of-fixes-after-0.5.0.md#real_scale). Nothing was tuned, and every run passed the audit.
+Commit 5ec8c67f has the two scripts below. A run's `report.md` has replaced them.
 
 ```sh
 python journal/experiments/sample_server_states.py runs/r fedlap simulate benchmarks/scenarios/real_scale.toml \

@@ -9,6 +9,7 @@ from fedlap.simulation.history_files import History
 from fedlap.simulation.report.html_report import render_report
 from fedlap.simulation.results import FaultObserved, FaultStarted, UsageSampled
 from tests.simulation.test_report import create_report_from
+from tests.simulation.test_time_use import create_summary
 from tests.support.pages import CHROMIUM_OPTIONS, LAYOUT_CHECK_SCRIPT
 from tests.support.scenarios import create_plan, format_fault
 
@@ -33,6 +34,7 @@ def show_report(page, tmp_path):
         *(ManifestAccepted(2 * version + 5 * (version > 2), CLIENT_ID, version, "") for version in range(62)),
         *(FaultStarted(time, index, "seal.started", ("<i>",)) for index, time in enumerate([5, 14, 16])),
         *(FaultObserved(30, index, 1) for index in range(3)),
+        create_summary(1, 2.0),
         *(UsageSampled(9, role, role, 99.0, *[10**11] * 5) for role in USAGE_ROLES),
     ]
     report = create_report_from(plan, tmp_path, records)
@@ -77,4 +79,5 @@ def test_charts_fit_the_screen_and_keep_names_as_text(page, show_report, width):
     show_report()
     expect(page.locator("svg")).to_have_count(2)
     expect(page.locator("svg").last).to_contain_text(CLIENT_ID)
+    expect(page.locator(".time-table").last).to_contain_text("key_holder")
     assert page.evaluate(LAYOUT_CHECK_SCRIPT) == []

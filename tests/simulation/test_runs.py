@@ -148,3 +148,7 @@ def test_hosts_send_their_records_to_the_collector(tmp_path):
     assert (report["lost_hosts"], report["leader_changes"]) == ([], 0)
     assert (report["rounds_committed"], report["faults_injected"], report["violations"]) == (3, 1, [])
     assert set(report["usage"]) == {"coordinator", "aggregator", "key_holder", "fleet"}
+    nodes = report["time_use"]["simulation"]["nodes"]
+    assert len(nodes) == sum(usage["node_count"] for usage in report["usage"].values())
+    assert 0 < nodes["aggregator-1"]["loop_share"] <= 1
+    assert "| aggregator-1 |" in (tmp_path / "coordinator" / "report.md").read_text()

@@ -148,7 +148,7 @@ def _clear_run_directory(run: RunDirectory) -> None:
         )
     for directory in directories:
         shutil.rmtree(directory, ignore_errors=True)
-    for path in (run.plan_path, run.report_path, run.report_path.with_suffix(".html")):
+    for path in (run.plan_path, *map(run.report_path.with_suffix, (".json", ".html", ".md"))):
         path.unlink(missing_ok=True)
     run.root.mkdir(parents=True, exist_ok=True)
     run.marker_path.touch()

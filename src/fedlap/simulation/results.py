@@ -45,6 +45,17 @@ class UsageSampled(TimedRecord, frozen=True):
     disk_written_bytes: int = 0
     received_bytes: int = 0
     sent_bytes: int = 0
+    kernel_seconds: float = 0.0
+    """The part of cpu_seconds in the kernel, which sends, receives and writes."""
+    loop_seconds: float = 0.0
+    loop_queue_seconds: float = 0.0
+    """The time that the event loop's thread ran, and waited for a core. A fleet has its workers' mean."""
+    computing_seconds: float = 0.0
+    disk_seconds: float = 0.0
+    """The time in which any thread was runnable, and in which any waited for the disk. Both are sampled."""
+    host_busy_seconds: float = 0.0
+    host_steal_seconds: float = 0.0
+    """The mean over the host's cores. Steal time went to other virtual machines."""
 
 
 class SiteTrafficSampled(TimedRecord, frozen=True):

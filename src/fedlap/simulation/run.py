@@ -26,6 +26,7 @@ from fedlap.simulation.prepare import prepare_run
 from fedlap.simulation.progress import Progress, ProgressCallback
 from fedlap.simulation.report.figures import Report, create_report, list_lost_hosts
 from fedlap.simulation.report.html_report import render_report
+from fedlap.simulation.report.time_use.tables import render_markdown
 from fedlap.simulation.run_directory import RunDirectory
 from fedlap.simulation.scenario import Scenario
 from fedlap.simulation.scenario.initial_model import require_initial_blobs
@@ -154,4 +155,5 @@ def merge_results(run: RunDirectory, on_progress: ProgressCallback) -> Report:
     run.report_path.write_bytes(msgspec.json.format(encode_message(report)) + b"\n")
     page = render_report(report, plan, history)
     run.report_path.with_suffix(".html").write_text(page, encoding="utf-8")
+    run.report_path.with_suffix(".md").write_text(render_markdown(report.time_use), encoding="utf-8")
     return report

@@ -57,6 +57,6 @@ def print_outcome(report: Report, run: RunDirectory) -> None:
             print(f"faults[{indexes}] delayed a round by at most {fault.max_delay_periods:.2f} periods")
     for address in report.lost_hosts:
         print(f"Host {address} did not finish. The figures include the records that it had sent.")
-    print(f"Report: {run.report_path} and {run.report_path.with_suffix('.html').name}")
+    print(f"Report: {run.report_path} and report.html. report.md shows where the time went.")
     if report.errors:
         raise FedlapError("; ".join(report.errors))

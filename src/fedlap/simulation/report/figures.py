@@ -27,7 +27,9 @@ from fedlap.simulation.report.jobs import (
     measure_job,
     measure_other_job,
 )
-from fedlap.simulation.report.work import WorkFigures, compute_ratio
+from fedlap.simulation.report.time_use.nodes import NodeCounters
+from fedlap.simulation.report.time_use.rounds import JobTimes, measure_job_times
+from fedlap.simulation.report.work import Percentiles, WorkFigures, compute_percentiles, compute_ratio
 from fedlap.simulation.results import (
     ClientStartsSampled,
     HostFinished,
@@ -41,12 +43,6 @@ from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import RunPlan
 
 _SLOWEST_ROUND_COUNT = 5
-
-
-class Percentiles(msgspec.Struct, frozen=True):
-    p50: float | None = None
-    p99: float | None = None
-    max: float | None = None
 
 
 class RoleUsage(msgspec.Struct, frozen=True, kw_only=True):
@@ -109,6 +105,8 @@ class Report(WorkFigures, frozen=True, kw_only=True):
     usage: dict[str, RoleUsage]
     jobs: dict[str, JobFigures] = msgspec.field(default_factory=dict)
     """The entries of other_jobs, by job id."""
+    time_use: dict[str, JobTimes] = msgspec.field(default_factory=dict)
+    """Where the time went, by job id, from the main job on."""
 
 
 def create_report(
@@ -130,12 +128,13 @@ def create_report(
     ]
     measurement = measure_job(plan, JOB_ID, history, audit.ledger, phones, plan.scenario.rounds)
     work, start_time, end_time = measurement.work, measurement.start_time, measurement.end_time
-    jobs = {
-        name: measure_other_job(
-            plan, name, run_history.select_records("job_id", name), ledger, phones, end_time
-        )
-        for name, ledger in audit.other_ledgers.items()
-    }
+    jobs, time_use, counters = {}, {}, NodeCounters(history.get_records(UsageSampled))
+    for name, ledger in {JOB_ID: audit.ledger, **audit.other_ledgers}.items():
+        job_history = history if name == JOB_ID else run_history.select_records("job_id", name)
+        if name != JOB_ID:
+            jobs[name] = measure_other_job(plan, name, job_history, ledger, phones, end_time)
+        if job_times := measure_job_times(plan, name, job_history, ledger, phones, counters):
+            time_use[name] = job_times
     other_ratios = [figures.effective_ratio for figures in jobs.values() if figures.effective_ratio]
     update_count = work.counted_updates + sum(figures.counted_updates for figures in jobs.values())
     wall_seconds = end_time - start_time or None
@@ -171,6 +170,7 @@ def create_report(
         time_ratio=measurement.time_ratio,
         max_other_job_ratio=max(other_ratios, default=None),
         jobs=jobs,
+        time_use=time_use,
         tokens_per_client_second=compute_ratio(
             work.counted_tokens, (wall_seconds or 0) * job.spec.clients_per_round
         ),
@@ -179,8 +179,8 @@ def create_report(
         train_seconds=statistics.fmean(train_seconds),
         solo_train_seconds=plan.solo_time_share and plan.solo_time_share * statistics.fmean(train_seconds),
         rounds_committed=rounds_committed,
-        round_seconds=_compute_percentiles([period.seconds for period in periods]),
-        commit_seconds=_compute_percentiles(commit_seconds),
+        round_seconds=compute_percentiles([period.seconds for period in periods]),
+        commit_seconds=compute_percentiles(commit_seconds),
         commit_step_seconds=_measure_commit_steps(summaries, announcements),
         privacy_epsilon=guarantee.epsilon
         if (guarantee := audit.ledger and audit.ledger.job.guarantee)
@@ -206,7 +206,7 @@ def create_report(
         eval_loss_final=eval_losses[1],
         shaping=plan.shaping,
         client_starts=sum(sample.start_count for sample in starts),
-        start_delay_seconds=_compute_percentiles([sample.max_delay_seconds for sample in starts]),
+        start_delay_seconds=compute_percentiles([sample.max_delay_seconds for sample in starts]),
         faults_injected=len(fired_faults),
         max_fault_delay_periods=max(delays, default=None),
         leader_changes=_count_leader_changes(history),
@@ -241,7 +241,7 @@ def _measure_commit_steps(
             steps["announce"] = max(announcements[summary.round].time - durable_time, 0.0)
         for name, seconds in steps.items():
             durations[name].append(seconds)
-    return {name: _compute_percentiles(values) for name, values in durations.items()}
+    return {name: compute_percentiles(values) for name, values in durations.items()}
 
 
 def list_round_periods(history: History) -> list[RoundPeriod]:
@@ -251,10 +251,6 @@ def list_round_periods(history: History) -> list[RoundPeriod]:
         for version, record in sorted(announcements.items())
         if version > 1 and version - 1 in announcements
     ]
-
-
-def _compute_percentiles(values: Sequence[float]) -> Percentiles:
-    return Percentiles(*map(float, np.percentile(values, [50, 99, 100]))) if values else Percentiles()
 
 
 def _count_leader_changes(history: History) -> int:

@@ -16,6 +16,7 @@ from fedlap.simulation.report.figures import Report, list_round_periods
 from fedlap.simulation.report.glossary import FIGURES, TERMS
 from fedlap.simulation.report.html_page import render_chart, render_page, render_section, render_table
 from fedlap.simulation.report.jobs import list_round_summaries
+from fedlap.simulation.report.time_use.tables import Table, list_tables
 from fedlap.simulation.scenario import JOB_ID
 from fedlap.simulation.scenario.plan import RunPlan
 
@@ -27,7 +28,7 @@ _RATIO_KEYS = ("effective_ratio", "time_ratio")
 
 def render_report(report: Report, plan: RunPlan, history: History) -> str:
     figures = msgspec.to_builtins(report)
-    del figures["format_version"], figures["peak_rss_bytes"]
+    del figures["format_version"], figures["peak_rss_bytes"], figures["time_use"]
     if caveat := _explain_invalid_ratios(report, plan):
         figures |= dict.fromkeys(_RATIO_KEYS)
     usage, jobs = figures.pop("usage"), figures.pop("jobs")
@@ -40,6 +41,7 @@ def render_report(report: Report, plan: RunPlan, history: History) -> str:
         _render_faults(report, plan),
         _render_periods(report, plan, history),
         _render_timeline(report, plan, history),
+        *map(_render_time_table, list_tables(report.time_use)),
         _render_loss(report, list_round_summaries(history)),
         _render_usage(usage),
         _render_figures(figures),
@@ -181,6 +183,15 @@ def _render_timeline(report: Report, plan: RunPlan, history: History) -> str:
         "A transfer is hidden where a training bar is above it.",
         render_chart("drawTimeline", rows, list(lanes), last_second, options),
     )
+
+
+def _render_time_table(table: Table) -> str:
+    labels = [f'<span class="note">{html.escape(name)}</span>' for name in table.header]
+    rows = [
+        [label + html.escape(cell) for label, cell in zip(labels, row, strict=True)] for row in table.rows
+    ]
+    body = f'<div class="time-table">{render_table(rows, table.header)}</div>'
+    return render_section(html.escape(table.title), table.note, body)
 
 
 def _render_loss(report: Report, summaries: Sequence[RoundSummary]) -> str:

@@ -55,7 +55,7 @@ def measure_job(
     job, summaries = plan.create_job_descriptor(job_id), list_round_summaries(history)
     last_round = min(max(find_announcements(history), default=0), round_count)
     work = measure_work(plan, job, history, ledger, summaries, phones, round_count)
-    start_time, end_time = _find_wall_interval(history, last_round)
+    start_time, end_time = find_wall_interval(history, last_round)
     budget_seconds = sum(list_budget_seconds(plan, job, summaries)[:last_round])
     time_ratio = compute_ratio(end_time - start_time or None, budget_seconds)
     invited_seconds = sum(span.time - span.start_time for span in history.get_records(InvitationEnded))
@@ -98,7 +98,7 @@ def list_job_errors(jobs: Mapping[str, JobFigures]) -> Iterator[str]:
             yield f"job {job_id} committed {job.rounds_committed} rounds in the time of {job.rounds_allowed}"
 
 
-def _find_wall_interval(history: History, last_round: int) -> tuple[float, float]:
+def find_wall_interval(history: History, last_round: int) -> tuple[float, float]:
     """Return the times of the first assignment and of the last version's install by the median phone."""
     assignments = history.get_records(AssignmentReceived)
     install_times = {record.client_id: math.inf for record in assignments if record.round == last_round}

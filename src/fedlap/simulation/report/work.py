@@ -15,6 +15,12 @@ from fedlap.simulation.history_files import History
 from fedlap.simulation.scenario.plan import PhoneRows, RunPlan, get_phone_index
 
 
+class Percentiles(msgspec.Struct, frozen=True):
+    p50: float | None = None
+    p99: float | None = None
+    max: float | None = None
+
+
 class WorkFigures(msgspec.Struct, frozen=True, kw_only=True):
     counted_work: float
     participation: float
@@ -26,6 +32,10 @@ class WorkFigures(msgspec.Struct, frozen=True, kw_only=True):
     coverage: float
     slow_link_share: float | None
     slow_compute_share: float | None
+
+
+def compute_percentiles(values: Sequence[float] | np.ndarray) -> Percentiles:
+    return Percentiles(*map(float, np.percentile(values, [50, 99, 100]))) if len(values) else Percentiles()
 
 
 def compute_ratio(numerator: float | None, denominator: float | None) -> float | None:
