@@ -25,6 +25,7 @@ import os
 import re
 import signal
 import statistics
+import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator, Callable
@@ -55,6 +56,7 @@ INVITED_PER_UPDATE = 1.25
 """The stub clients' invitations per update of clients_per_round. Each phase prints the real number."""
 FLEET_PER_CLIENT = 50
 PHASE_TIMEOUT_PERIODS = 3
+PROGRESS_SECONDS = 20
 
 
 class Benchmark:
@@ -91,7 +93,9 @@ class Benchmark:
         async with OperatorClient(profile, retry_seconds=120) as operator:
             await self.submit_jobs(operator)
             self.shared.has_idle_clients = True
-            await run_until_first_exit(self.request_statuses(operator), self.measure_phases())
+            await run_until_first_exit(
+                self.request_statuses(operator), self.print_progress(), self.measure_phases()
+            )
         lines = (line for key in COORDINATOR_IDS for line in self.read_log_entries(key))
         warnings = (re.sub(r"\d+", "N", item["message"]) for item in lines if item["level"].lower() != "info")
         print(json.dumps({"warnings": dict(collections.Counter(warnings).most_common(5))}))
@@ -126,6 +130,18 @@ class Benchmark:
                         await send_request()
                         self.shared.counts["statuses"] += 1
                     await asyncio.sleep(1)
+
+    async def print_progress(self) -> None:
+        while True:
+            counts, cpu_seconds = self.shared.counts.copy(), self.read_cpu_seconds()
+            await asyncio.sleep(PROGRESS_SECONDS)
+            counts, leader_id = self.shared.counts - counts, self.get_leader_id()
+            counts["loop_ms"] = 1e3 * (
+                self.read_cpu_seconds().get(leader_id, [0])[0] - cpu_seconds.get(leader_id, [0])[0]
+            )
+            rates = " ".join(f"{key}={count / PROGRESS_SECONDS:.1f}" for key, count in sorted(counts.items()))
+            versions = "".join(str(item.job.latest_version) for item in self.shared.mirrors.values())
+            print(f"versions {versions}, per second: {rates}", file=sys.stderr, flush=True)
 
     async def measure_phases(self) -> None:
         period_seconds, mirrors = self.options.train_seconds, self.shared.mirrors

@@ -181,7 +181,7 @@ class StubAggregator:
             ),
         )
         response = create_compressed_response(request, reply)
-        shared.counts.update(exchanges=1, reports=sum(map(len, reports.values())) + len(contacts))
+        shared.counts.update(exchanges=1, reports=sum(map(len, reports.values())), idle_reports=len(contacts))
         shared.counts.update(sent_kb=len(body) / 1e3, received_kb=len(response.body) / 1e3)
         return response
 

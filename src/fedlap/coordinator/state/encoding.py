@@ -10,7 +10,7 @@ from typing import Any, Literal, TypeVar, get_args, get_origin
 import msgspec
 from msgspec.structs import replace
 
-from fedlap.coordinator.state.service_state import JobRecord, ServiceState
+from fedlap.coordinator.state.service_state import Cohort, JobRecord, ServiceState
 from fedlap.protocol.encoding import Digest, compute_digest, decode_message, encode_message
 from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.log import IndexBlob, Log, LogLoader, LogReference
@@ -93,7 +93,7 @@ class StateCodec:
             self._other_jobs, self._other_jobs_data = (digest, other_jobs), encoded.new_indexes[-1]
         encoded.indexes.append(digest)
         payload = _Payload(
-            state=replace(state, jobs=started_jobs),
+            state=replace(state, jobs=tuple(map(_join_cohorts, started_jobs))),
             other_jobs=digest,
             job_indexes=tuple(index for index, job in enumerate(state.jobs) if job.is_started),
         )
@@ -125,7 +125,7 @@ class StateCodec:
         all_jobs, only_index = list(jobs), stored.current_job_index
         indexes = stored.job_indexes if only_index is msgspec.UNSET else (only_index,)
         for index, job in zip(indexes, stored.state.jobs, strict=False):
-            all_jobs.insert(index, job)
+            all_jobs.insert(index, _split_cohorts(job))
         self._decoded_state = replace(stored.state, jobs=tuple(all_jobs))
         return self._decoded_state
 
@@ -153,6 +153,19 @@ class StateCodec:
         for log, head_digest, entry_type in unlinked_logs:
             log.head = await self._logs.load_segments(head_digest, entry_type)
         return value
+
+
+def _join_cohorts(job: JobRecord) -> JobRecord:
+    """Make each cohort one field, so that a record's delta takes no time per client. No id has a space."""
+    return replace(
+        job, cohorts=tuple(Cohort(item.round, (" ".join(item.client_ids),)) for item in job.cohorts)
+    )
+
+
+def _split_cohorts(job: JobRecord) -> JobRecord:
+    """Releases until 0.5.0 stored one field per client, which this leaves as it is."""
+    cohorts = (Cohort(item.round, tuple(" ".join(item.client_ids).split())) for item in job.cohorts)
+    return replace(job, cohorts=tuple(cohorts))
 
 
 def _encode_value(
