@@ -210,6 +210,7 @@ class Benchmark:
             "leader_cores": (total - start_total) / seconds,
             "max_stall_seconds": max((item[1] for item in stalls), default=0.0),
             "max_stall_cpu_seconds": max((item[2] for item in stalls), default=0.0),
+            "max_collection_seconds": max((item[3] for item in stalls), default=0.0),
             "elections": len(self.shared.leader_ids) - epoch_count,
             "rss_mb": psutil.Process(self.nodes.processes[leader_id].pid).memory_info().rss / 1e6,
             "commits": len(commits),

@@ -5,6 +5,7 @@ release and serves zero masks, so that no envelope is needed. The limits on requ
 """
 
 import asyncio
+import gc
 import sys
 import time
 from pathlib import Path
@@ -20,13 +21,22 @@ MIN_STALL_SECONDS = 0.01
 
 
 async def record_stalls(directory: Path) -> None:
-    """Each line has the time, the probe's delay, and the loop's CPU time since the previous probe."""
+    """Each line has the time, the probe's delay, and since the previous probe the loop's CPU time in all and in
+    the garbage collector."""
+    collector_seconds = [0.0]
+
+    def time_collection(phase: str, info: dict) -> None:
+        collector_seconds[0] += time.thread_time() * (1 if phase == "stop" else -1)
+
+    gc.callbacks.append(time_collection)
     with (directory / "stalls.txt").open("a", buffering=1) as file:
         while True:
             start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
+            collector_seconds[0] = 0.0
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             if (seconds := time.monotonic() - start_time - PROBE_INTERVAL_SECONDS) > MIN_STALL_SECONDS:
-                file.write(f"{time.time():.3f} {seconds:.3f} {time.thread_time() - start_cpu_seconds:.3f}\n")
+                cpu_seconds = time.thread_time() - start_cpu_seconds
+                file.write(f"{time.time():.3f} {seconds:.3f} {cpu_seconds:.3f} {collector_seconds[0]:.3f}\n")
 
 
 def stub_releases() -> None:

@@ -99,6 +99,9 @@ class ModelJob:
     def list_client_ids(self):
         return [client.client_id for client in self.list_held_clients()]
 
+    def is_full(self, check_in):
+        return self.invitations.is_full(check_in, self.fleet.now)
+
     def record_reports(self, reports, *, is_replacement=False):
         invited_ids = self.invitations.record_reports(reports, self.fleet.now, is_replacement=is_replacement)
         self.member_ids |= self._uninvited_ids.intersection(invited_ids)

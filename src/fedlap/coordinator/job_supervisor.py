@@ -14,6 +14,7 @@ from fedlap.coordinator.state.local_blobs import LocalBlobs
 from fedlap.coordinator.state.service_state import pause_for_failure, start_queued_jobs
 from fedlap.coordinator.state.store import StateStore
 from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.errors import ConflictError, UnavailableError
 from fedlap.protocol.manifest import ManifestChain
 from fedlap.replication.service import LeadershipLostError
@@ -181,6 +182,9 @@ class _ContainedJob:
 
     def get_demand(self) -> JobDemand:
         return self._runner.scheduler.get_demand()
+
+    def is_full(self, check_in: CheckIn) -> bool:
+        return self._runner.scheduler.invitations.is_full(check_in, get_time())
 
     def list_held_clients(self) -> list[HeldClient]:
         clients = []

@@ -25,21 +25,21 @@ _MIN_RESERVE_RANGE_SECONDS = (5.0, 15.0)
 _MIN_ELIGIBLE_RESERVE_RANGE_SECONDS = (100.0, 300.0)
 # A job's reports are limited to this multiple of its demand, after a burst of this many cohorts.
 _REPORT_FACTOR = 4
+# More aggregators than this share that many bursts, so that the leader's work does not grow with them.
+_MAX_BURST_COUNT = 6
 
 
 class _JobQueue:
     def __init__(self, spec: JobSpec) -> None:
         self.spec = spec
-        self.check_ins_per_second = 0.0
+        self.check_ins_per_second = self.reports_per_second = self.max_token_count = 0.0
         # Clients without a contribution are preferred, so they must not queue behind the others.
         self.schedules: dict[bool, RetrySchedule] = collections.defaultdict(RetrySchedule)
         self._token_count, self._refilled_at = 0.0, -math.inf
 
     def take_report_token(self, now: float) -> bool:
-        token_count = self._token_count + _REPORT_FACTOR * self.check_ins_per_second * (
-            now - self._refilled_at
-        )
-        token_count = min(token_count, _REPORT_FACTOR * self.spec.clients_per_round)
+        token_count = self._token_count + self.reports_per_second * (now - self._refilled_at)
+        token_count = min(token_count, self.max_token_count)
         self._token_count, self._refilled_at = token_count - (token_count >= 1), now
         return token_count >= 1
 
@@ -56,6 +56,11 @@ class IdleClients:
         }
         for job_id, queue in self._queues.items():
             queue.check_ins_per_second = min(max(demand[job_id][1], _MIN_JOB_RATE), _MAX_JOB_RATE)
+            queue.reports_per_second = _REPORT_FACTOR * (demand[job_id][1] or _MIN_JOB_RATE)
+            burst_share = _MAX_BURST_COUNT / max(aggregator_count, _MAX_BURST_COUNT)
+            queue.max_token_count = max(
+                _REPORT_FACTOR * queue.spec.clients_per_round * burst_share, 2 * _REPORT_FACTOR
+            )
         rate = _RESERVE_RATE / max(aggregator_count, 1) if demand else math.inf
         self._reserve_rate = min(max(rate, _MIN_RESERVE_RATE), _MAX_RESERVE_RATE)
 

@@ -15,10 +15,11 @@ _EXCHANGES_PER_SECOND, _DECISIONS_PER_SECOND = 100, 400
 # An aggregator holds an uninvited client's check-in for 0.75 s, in which its invitation must arrive.
 _MAX_INTERVAL_SECONDS, _MAX_DECISION_INTERVAL_SECONDS = 0.5, 0.125
 _MIN_EXCHANGES_PER_ROUND = 40
-# Check-ins per second, of which each costs a TLS handshake. A job gets at least the first at each aggregator.
-# The second is for all jobs together, and is a third of an aggregator's capacity.
-_AGGREGATOR_DEMAND_RANGE = (1.0, 1000.0)
-# The same at all aggregators together, for one job without a period. The leader may hear of four times that.
+# Check-ins per second, of which each costs a TLS handshake. A job gets 1 at each aggregator, up to this sum.
+_MIN_DEMAND = 6.0
+# For all jobs together at one aggregator. It is a third of an aggregator's capacity.
+_MAX_AGGREGATOR_DEMAND = 1000.0
+# For a job without a period, at all aggregators together. The leader may hear of four times as many.
 _FIRST_DEMAND_RANGE = (200.0, 2500.0)
 # Within that range, such a job asks for this many cohorts per second while it lacks clients.
 _FIRST_COHORTS_PER_SECOND = 0.5
@@ -60,7 +61,7 @@ class ExchangePacing:
             ),
         )
         rates = {job_id: _compute_demand(table, aggregator_count) for job_id, table in tables.items()}
-        min_rate, max_rate = _AGGREGATOR_DEMAND_RANGE
+        min_rate, max_rate = min(_MIN_DEMAND / aggregator_count, 1.0), _MAX_AGGREGATOR_DEMAND
         share = max_rate / max(sum(rates.values()), max_rate)
         self._demand = {job_id: max(share * rate, min_rate) for job_id, rate in rates.items()}
 

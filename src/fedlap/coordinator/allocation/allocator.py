@@ -10,6 +10,7 @@ from fedlap.coordinator.allocation import rules
 from fedlap.coordinator.allocation.job_share import AllocatedJob, JobShare
 from fedlap.coordinator.allocation.rules import AllocationState, ClientGroup, ClientStatus
 from fedlap.protocol.announcements import ClientReport
+from fedlap.protocol.device_messages import CheckIn
 from fedlap.protocol.job import JobDescriptor
 
 # The supply of idle clients is measured in windows of this length. A waiting job releases once in each.
@@ -196,23 +197,28 @@ class ClientAllocator:
         client_id, check_in = report.client_id, report.check_in
         holder, described = self._find_holder(client_id), self._shares.get(check_in.job_id or "")
         self._end_transfer(client_id)
-        shares = self._sort_shares(
+        shares = [
             item
             for item in self._shares.values()
             if item.can_use(check_in) and client_id not in item.failed_ids
-        )
+        ]
         if described is not None and not check_in.is_available:
             self._offer_client(described, report)  # The job counts its refusals.
             shares = [item for item in shares if item is not described]
-        shares.sort(key=lambda item: item is not holder)
-        chosen = None
+        open_shares, chosen = list[JobShare](), None
         for share in shares:
+            if share in (holder, described) or not share.job.is_full(_describe_job(check_in, share.job_id)):
+                open_shares.append(share)
+            else:
+                share.spare_ids.add(client_id)
+        for share in sorted(self._sort_shares(open_shares), key=lambda item: item is not holder):
             if self._offer_client(share, report):
                 chosen = share
                 break
             share.spare_ids.add(client_id)
-        for share in shares:
-            if chosen is None and share.replacement_count and self._offer_client(share, report, True):
+        replacing = self._sort_shares(item for item in shares if item.replacement_count)
+        for share in sorted(replacing, key=lambda item: item is not holder):
+            if chosen is None and self._offer_client(share, report, True):
                 chosen, share.replacement_count = share, share.replacement_count - 1
         if chosen is not None and chosen is not holder:
             chosen.present_count += 1
@@ -222,8 +228,7 @@ class ClientAllocator:
 
     @staticmethod
     def _offer_client(share: JobShare, report: ClientReport, is_replacement: bool = False) -> bool:
-        if report.check_in.job_id != share.job_id:
-            report = replace(report, check_in=report.check_in.for_other_job(share.job_id))
+        report = replace(report, check_in=_describe_job(report.check_in, share.job_id))
         return bool(share.job.record_reports([report], is_replacement=is_replacement))
 
     def _find_holder(self, client_id: str) -> JobShare | None:
@@ -235,3 +240,11 @@ class ClientAllocator:
     @staticmethod
     def _sort_shares(shares: Iterable[JobShare]) -> list[JobShare]:
         return sorted(shares, key=lambda item: item.create_claim().compute_rank(item.client_count + 1))
+
+
+def _describe_job(check_in: CheckIn, job_id: str) -> CheckIn:
+    """Return the check-in as the job sees it. A first contact differs only in its contributed_rounds."""
+    is_same = check_in.job_id == job_id or (
+        check_in.job_id is None and job_id not in check_in.other_job_rounds
+    )
+    return check_in if is_same else check_in.for_other_job(job_id)

@@ -61,6 +61,9 @@ class AllocatedJob(Protocol):
     def find_load_progress_time(self, invited_before: float) -> float:
         """Return when a load last began, advanced or ended, among the clients invited before that time."""
 
+    def is_full(self, check_in: CheckIn) -> bool:
+        """Return True only if `record_reports` would not invite this idle client."""
+
     def record_reports(self, reports: Sequence[ClientReport], *, is_replacement: bool = False) -> list[str]:
         """Return the clients that are invited and await that answer. A replacement needs no vacancy."""
 

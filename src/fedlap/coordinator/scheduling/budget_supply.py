@@ -21,6 +21,8 @@ from fedlap.protocol.privacy import BudgetReport
 _DEVIATION_COUNT = 2.0
 # With fewer eligible clients in the sample of a large fleet, their rate of arrival is unknown.
 _MIN_SAMPLED_COUNT = 64
+# Reading takes a few microseconds per sampled client, and every job does it.
+_REFRESH_SECONDS_PER_CLIENT = 0.01
 
 
 def _count_usable_rounds(affordable_count: int, round_count: int) -> float:
@@ -36,6 +38,7 @@ class BudgetSupply:
         """By open round."""
         self._recorded_remainders: dict[str, float] = {}
         """By client, the cost that the key holders' ledger left it before round 1."""
+        self._refreshed_at = -math.inf
         self.read_sample()
 
     def record_cohorts(self, member_ids: Mapping[int, Set[str]]) -> None:
@@ -50,6 +53,13 @@ class BudgetSupply:
         """A client that has lost its ledger reports a full budget until the key holders refuse an update."""
         self._recorded_remainders.update(remaining_costs)
         self.read_sample()
+
+    def refresh_estimates(self, now: float) -> None:
+        """After the first cohort, a larger sample is read less often. Each commit reads it anyway."""
+        sample_size = len(self._get_measured_clients().values) + len(self._fleet.present.values)
+        if not self._member_ids or now >= self._refreshed_at + _REFRESH_SECONDS_PER_CLIENT * sample_size:
+            self._refreshed_at = now
+            self.read_sample()
 
     def read_sample(self) -> None:
         """Update the estimates from the fleet's sample."""

@@ -295,6 +295,20 @@ class Invitations:
                 invited_ids.append(client_id)
         return invited_ids
 
+    def is_full(self, check_in: CheckIn, now: float) -> bool:
+        """Return True only if record_reports would turn down this uninvited client and count it nowhere.
+
+        Every job is offered every idle client, so this is the cheap answer for most of a round.
+        """
+        return (
+            now < self.invite_before - _INVITATION_PERIODS * self.round_seconds
+            and self._capacities[0] + self._deferred_count >= count_required_clients(self.cohort_size) - 0.5
+            and self._supply_counts[0] >= self.cohort_size
+            and self._paying_count >= self._job.min_updates
+            and not (self._sample_count > 0 or self._replaceable_counts)
+            and self.budget.find_cost(check_in, self.latest_version, is_early=True) is None
+        )
+
     def withdraw_client(self, client_id: str) -> None:
         """End the invitation without a failure. The client will not deliver its open rounds."""
         self.clients.remove_client(client_id)
@@ -355,7 +369,7 @@ class Invitations:
         clients.progress_at[rows] = clients.idle_at[rows] = now
         if self.stalled_count:
             self._record_stalls(patch_size_bytes, now)
-        self.supply.read_sample()
+        self.supply.refresh_estimates(now)
         is_blocked = self.describe_budget_shortage() is not None
         self._sample_count = self.cohort_size - self.catching_up_count if is_blocked else 0
         # Overloaded servers make clients look absent, and replacing them without limit would add to the load.
@@ -525,12 +539,14 @@ class Invitations:
         if self._sample_count > 0 and self.supply.is_unmeasured(report.client_id):
             self._sample_count -= 1
             return True
-        counts = self._replaceable_counts
-        lead_rounds = compute_budget_lead(self._job, self.latest_version + self._job.open_round_count + 1)
-        affordable_count = self.supply.get_affordable_count(report.client_id, report.check_in)
-        if counts and affordable_count >= counts[-1] + lead_rounds:
-            counts.pop()
-            return True
+        if counts := self._replaceable_counts:
+            lead_rounds = compute_budget_lead(self._job, self.latest_version + self._job.open_round_count + 1)
+            if (
+                self.supply.get_affordable_count(report.client_id, report.check_in)
+                >= counts[-1] + lead_rounds
+            ):
+                counts.pop()
+                return True
         is_invited = self.budget.try_spend(report.check_in, self.latest_version, is_early)
         self._spare_count += not (is_invited or is_early)
         return is_invited

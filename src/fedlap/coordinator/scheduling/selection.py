@@ -39,6 +39,8 @@ class CatchUpBudget:
     def __init__(self, job: JobDescriptor) -> None:
         self._job = job
         self._balance = self._reserve = self._median_contribution = 0.0
+        self._costs: dict[tuple[int, float], float] = {}
+        """By the missed versions and the catch-up ratio."""
         self.saturation = 0.0
         """From 0 to 1: how much of a round's slack busy aggregators use up."""
 
@@ -49,21 +51,27 @@ class CatchUpBudget:
         self._balance = min(self._balance + self._reserve, limit) if contributed_rounds.size else 0.0
         self._median_contribution = float(np.median(contributed_rounds)) if contributed_rounds.size else 0.0
 
-    def try_spend(self, check_in: CheckIn, version: int, is_early: bool) -> bool:
-        """An early client would wait for most of a round, so it gets only what the last round left."""
+    def find_cost(self, check_in: CheckIn, version: int, is_early: bool) -> float | None:
+        """Return None unless the balance pays for the client's invitation.
+
+        An early client would wait for most of a round, so it gets only what the last round left.
+        """
+        is_new = check_in.contributed_rounds == 0
+        min_balance = (is_early + (not is_new)) * self._reserve
+        if self._balance < min_balance or not (
+            is_new or check_in.contributed_rounds < self._median_contribution
+        ):
+            return None
         missed_count = version - min(max(check_in.manifest_version, 0), version)
-        if check_in.contributed_rounds == 0:
-            cost, reserve = compute_tenure(self._job, missed_count, NEW_CLIENT_CATCH_UP_RATIO), 0.0
-        elif check_in.contributed_rounds < self._median_contribution:
-            cost, reserve = (
-                compute_tenure(self._job, missed_count, RETURNING_CLIENT_CATCH_UP_RATIO),
-                self._reserve,
-            )
-        else:
-            return False
-        is_affordable = self._balance >= cost + reserve + is_early * self._reserve
-        self._balance -= cost * is_affordable
-        return is_affordable
+        ratio = NEW_CLIENT_CATCH_UP_RATIO if is_new else RETURNING_CLIENT_CATCH_UP_RATIO
+        if (missed_count, ratio) not in self._costs:
+            self._costs[missed_count, ratio] = compute_tenure(self._job, missed_count, ratio)
+        return cost if self._balance >= (cost := self._costs[missed_count, ratio]) + min_balance else None
+
+    def try_spend(self, check_in: CheckIn, version: int, is_early: bool) -> bool:
+        cost = self.find_cost(check_in, version, is_early)
+        self._balance -= cost or 0.0
+        return cost is not None
 
 
 def can_afford(job: JobDescriptor, check_in: CheckIn, rounds: Iterable[int]) -> bool:
