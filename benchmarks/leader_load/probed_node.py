@@ -52,7 +52,7 @@ def stub_releases() -> None:
         return api.RecordedRelease(None, released_rounds.get(reference.descriptor_digest, 0))
 
     async def read_zero_masks(leader, request):
-        descriptor = await leader._cache.load_descriptor(await leader._get_job(request.round))
+        descriptor = await leader.rounds.load_descriptor(await leader._get_job(request.round))
         return np.zeros(request.stop - request.start, get_word_dtype(descriptor.masking.ring_bits))
 
     ENDPOINTS[api.RELEASE_PATH] = (api.ReleaseRequest, accept_release, ["coordinator"])
