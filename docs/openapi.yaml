@@ -745,7 +745,7 @@ components:
           - {type: 'null'}
           default: null
         rounds: {type: integer, minimum: 1, maximum: 10000}
-        clients_per_round: {type: integer, minimum: 2, maximum: 50000}
+        clients_per_round: {type: integer, minimum: 2, maximum: 100000}
         seed: {type: integer, minimum: 0, maximum: 9007199254740992, default: 1}
         overlap: {type: boolean, default: true}
         upload_bits:

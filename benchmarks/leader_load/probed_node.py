@@ -21,8 +21,7 @@ MIN_STALL_SECONDS = 0.01
 
 
 async def record_stalls(directory: Path) -> None:
-    """Each line has the time, the probe's delay, and since the previous probe the loop's CPU time in all and in
-    the garbage collector."""
+    """Each line has the time, the probe's delay, and the loop's and the garbage collector's CPU time."""
     collector_seconds = [0.0]
 
     def time_collection(phase: str, info: dict) -> None:

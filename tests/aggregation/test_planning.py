@@ -46,7 +46,7 @@ def test_upload_bits_train_as_many_stripes_as_fit():
 
 @pytest.mark.parametrize(
     ("client_count", "parameter_count", "epsilon"),
-    list(itertools.product([2, 3, 10, 17, 40, 2000, 50_000], [100, 10**6, 10**8], [None, 1, 8])),
+    list(itertools.product([2, 3, 10, 17, 40, 2000, 50_000, 100_000], [100, 10**6, 10**8], [None, 1, 8])),
 )
 def test_largest_cohort_cannot_wrap(client_count, parameter_count, epsilon):
     job = MaskedJob(parameter_count, clients_per_round=client_count, privacy_epsilon=epsilon)

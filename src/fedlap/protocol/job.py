@@ -27,7 +27,7 @@ UploadBits = Literal[2, 4, 8, 16]
 FORMAT_VERSION: Final = 7
 """Of the clients' messages and updates, and of every job that runs. A new feature gets a capability."""
 MAX_ROUNDS = 10_000
-MAX_CLIENTS_PER_ROUND = 50_000
+MAX_CLIENTS_PER_ROUND = 100_000
 MAX_ROUND_EXAMPLES = 65_536
 MAX_SELECTION_FACTOR = 1.3
 # Limits for new jobs. They are not part of JobSpec, which must decode every job that a release has stored.

@@ -34,7 +34,7 @@ from fedlap.runtime.node import NodeContext
 from fedlap.runtime.signals import ChangeSignal
 from fedlap.transport.server import create_compressed_response, create_response, get_identity, read_message
 
-_MAX_SELECT_SIZE_BYTES = 8 * 2**20
+_MAX_SELECT_SIZE_BYTES = 16 * 2**20
 # Paced uploads complete just before the seal, so it waits this long for their norm checks.
 _VERDICT_WAIT_SECONDS = 0.4
 # The caller gives up sooner, unless its link is congested.

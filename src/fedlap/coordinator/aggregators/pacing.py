@@ -17,11 +17,10 @@ _MAX_INTERVAL_SECONDS, _MAX_DECISION_INTERVAL_SECONDS = 0.5, 0.125
 _MIN_EXCHANGES_PER_ROUND = 40
 # Check-ins per second, of which each costs a TLS handshake. A job gets 1 at each aggregator, up to this sum.
 _MIN_DEMAND = 6.0
-# For all jobs together at one aggregator. It is a third of an aggregator's capacity.
-_MAX_AGGREGATOR_DEMAND = 1000.0
-# For a job without a period, at all aggregators together. The leader may hear of four times as many.
-_FIRST_DEMAND_RANGE = (200.0, 2500.0)
-# Within that range, such a job asks for this many cohorts per second while it lacks clients.
+# For all jobs together: about a third of the capacity of an aggregator, and of the leader.
+_MAX_AGGREGATOR_DEMAND, _MAX_DEMAND = 1000.0, 2500.0
+# A job without a period asks for this rate, or while it lacks clients for this many cohorts per second.
+_MIN_FIRST_DEMAND = 200.0
 _FIRST_COHORTS_PER_SECOND = 0.5
 _REFRESH_SECONDS = 0.05
 
@@ -61,7 +60,8 @@ class ExchangePacing:
             ),
         )
         rates = {job_id: _compute_demand(table, aggregator_count) for job_id, table in tables.items()}
-        min_rate, max_rate = min(_MIN_DEMAND / aggregator_count, 1.0), _MAX_AGGREGATOR_DEMAND
+        min_rate = min(_MIN_DEMAND / aggregator_count, 1.0)
+        max_rate = min(_MAX_DEMAND / aggregator_count, _MAX_AGGREGATOR_DEMAND)
         share = max_rate / max(sum(rates.values()), max_rate)
         self._demand = {job_id: max(share * rate, min_rate) for job_id, rate in rates.items()}
 
@@ -70,6 +70,5 @@ def _compute_demand(invitations: Invitations, aggregator_count: int) -> float:
     """Return the check-ins per second that the job needs at one aggregator."""
     if rate := invitations.idle_check_ins_per_second:
         return rate / aggregator_count
-    min_rate, max_rate = _FIRST_DEMAND_RANGE
-    rate = min(invitations.has_vacancies * _FIRST_COHORTS_PER_SECOND * invitations.cohort_size, max_rate)
-    return max(rate, min_rate) / aggregator_count
+    rate = invitations.has_vacancies * _FIRST_COHORTS_PER_SECOND * invitations.cohort_size
+    return max(rate, _MIN_FIRST_DEMAND) / aggregator_count
