@@ -6,7 +6,7 @@ Three real coordinators run jobs whose sizes fall as 1/n. The aggregators and th
 stubs, and the blocks are tiny. An operator asks for a job's status and funnel and for the dashboard, once a
 second. One line is printed per phase:
 
-    start      until every job has committed version 1
+    start      from the last submission until every job has committed version 1
     steady     the next --periods periods
     takeover   from the leader's SIGKILL until every aggregator has every job's entry from its successor
     recovery   the successor's next half period
@@ -52,10 +52,11 @@ from fedlap.simulation.scenario.initial_model import create_initial_model
 from fedlap.transport.http_client import HttpClient, create_client_context
 
 COORDINATOR_IDS = ("coordinator-1", "coordinator-2", "coordinator-3")
-INVITED_PER_UPDATE = 1.25
+INVITED_PER_UPDATE = 1.55
 """The stub clients' invitations per update of clients_per_round. Each phase prints the real number."""
 FLEET_PER_CLIENT = 50
 PHASE_TIMEOUT_PERIODS = 3
+SUBMISSION_INTERVAL_SECONDS = 3
 PROGRESS_SECONDS = 20
 
 
@@ -81,7 +82,9 @@ class Benchmark:
         os.sched_setaffinity(0, self.cores[1:2] or self.cores)
         while True:
             for node_id, process in self.nodes.processes.items() if self.shared.leader_ids else ():
-                cores = self.cores[:1] if node_id == self.get_leader_id() else self.cores[2:] or self.cores
+                cores = (
+                    self.cores[:1] if node_id == self.get_leader_id() else self.cores[2:] or self.cores[-1:]
+                )
                 with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
                     for thread in psutil.Process(process.pid).threads():
                         os.sched_setaffinity(thread.id, cores)
@@ -92,7 +95,6 @@ class Benchmark:
         profile = create_access_profile(self.directory, "operator", "benchmark")
         async with OperatorClient(profile, retry_seconds=120) as operator:
             await self.submit_jobs(operator)
-            self.shared.has_idle_clients = True
             await run_until_first_exit(
                 self.request_statuses(operator), self.print_progress(), self.measure_phases()
             )
@@ -113,6 +115,7 @@ class Benchmark:
                 rounds=8, clients_per_round=size, fleet_size=FLEET_PER_CLIENT * self.options.clients
             )
             await operator.submit_job(JobSubmission(job_id, spec, model), (self.directory / "model").joinpath)
+            await asyncio.sleep(SUBMISSION_INTERVAL_SECONDS)
 
     async def request_statuses(self, operator: OperatorClient) -> None:
         config = load_node_config(get_node_directory(self.directory, COORDINATOR_IDS[0]))
@@ -230,7 +233,7 @@ class Benchmark:
         """The next leader is unknown before a takeover, so each running coordinator is profiled."""
         profilers = [
             await asyncio.create_subprocess_exec(
-                *("py-spy", "record", "--format=raw", "--rate=100", "--nonblocking", "--gil"),
+                *("py-spy", "record", "--format=raw", "--rate=50", "--nonblocking", "--gil"),
                 *(f"--output={self.options.profile_dir}/{phase}-{key}.txt", f"--pid={process.pid}"),
                 stdout=asyncio.subprocess.DEVNULL,
             )
@@ -239,7 +242,7 @@ class Benchmark:
             if phase == "takeover" or key == self.get_leader_id()
         ]
         for profiler in profilers:
-            os.sched_setaffinity(profiler.pid, self.cores[2:] or self.cores)
+            os.sched_setaffinity(profiler.pid, self.cores[2:] or self.cores[-1:])
         yield
         for profiler in profilers:
             profiler.send_signal(signal.SIGINT)

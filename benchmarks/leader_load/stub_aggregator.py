@@ -74,7 +74,6 @@ class SharedState:
 
     def __init__(self, train_seconds: float) -> None:
         self.train_seconds = train_seconds
-        self.has_idle_clients = False
         self.counts = collections.Counter()
         self.leader_ids: dict[int, str] = {}
         """By epoch."""
@@ -161,7 +160,7 @@ class StubAggregator:
         rates = [0.0, *update.check_in_demand.values()]
         self._contact_credit += seconds * min(sum(rates) + RESERVE_RATE, REPORT_FACTOR * max(rates))
         contact_count, self._contact_credit = divmod(self._contact_credit, 1)
-        contacts = tuple(create_first_contact() for _ in range(int(contact_count) * shared.has_idle_clients))
+        contacts = tuple(create_first_contact() for _ in range(int(contact_count)))
         max_count, reports = math.ceil(CHECK_INS_PER_SECOND * seconds), {}
         for job_id, job in self.jobs.items():
             if items := job.pop_reports(max_count, now):

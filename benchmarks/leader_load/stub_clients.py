@@ -87,7 +87,7 @@ class StubClients:
             pending_bytes=0,
             is_invited=True,
             contributed_rounds=client.contributed_rounds,
-            budget=BudgetReport(0.1, AFFORDABLE_ROUNDS - client.contributed_rounds, tuple(numbers[:1])),
+            budget=BudgetReport(0.1, AFFORDABLE_ROUNDS - client.contributed_rounds, tuple(numbers[:1]), 0.0),
             pace=pace,
             finished_pace=pace,
             upload_bytes_per_second=6e5 * client.speed,

@@ -1,4 +1,5 @@
 import copy
+import copyreg
 import itertools
 import pickle
 import statistics
@@ -101,7 +102,8 @@ def test_stalled_member_of_only_the_next_round_becomes_ready_for_the_oldest():
     assert stalled_id in fleet.list_ready_ids()
 
 
-def test_planning_changes_nothing_before_its_commit():
+def test_planning_changes_nothing_before_its_commit(monkeypatch):
+    monkeypatch.setitem(copyreg.dispatch_table, type({}.keys()), lambda keys: (list, (list(keys),)))
     fleet = ScheduledFleet(40)
     for _ in range(5):
         fleet.commit_round()

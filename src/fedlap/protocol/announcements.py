@@ -67,7 +67,7 @@ class Announcement(Message, frozen=True, kw_only=True):
     """The silence after which one server suspects another."""
 
 
-class ClientReport(msgspec.Struct, frozen=True, array_like=True):
+class ClientReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     client_id: str
     check_in: CheckIn
     """Describes an announced job. One about another job is replaced by a first contact."""

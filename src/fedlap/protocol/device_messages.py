@@ -65,7 +65,8 @@ class JobRefusal(Message, frozen=True):
     """Untrusted text for the operator."""
 
 
-class CheckIn(Message, frozen=True):
+class CheckIn(Message, frozen=True, gc=False):
+    # The leader keeps one per invited client. It is in no cycle, so the garbage collector can skip it.
     job_id: Identifier | None = None
     """The job that the fields up to state_tag describe. Absent on first contact."""
     manifest_version: Annotated[int, msgspec.Meta(ge=-1, le=2**53)] = -1

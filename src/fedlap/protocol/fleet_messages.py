@@ -10,7 +10,7 @@ from fedlap.protocol.periods import Periods
 from fedlap.protocol.privacy import BudgetReport
 
 
-class SampledClient(Message, frozen=True):
+class SampledClient(Message, frozen=True, gc=False):
     client_id: str
     token_id: str
     seen_at: float

@@ -6,7 +6,7 @@ A report writes one row. Whatever concerns all clients is an array operation. Se
 import enum
 import itertools
 import math
-from collections.abc import Collection, Iterator, Mapping, Sequence, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +44,11 @@ class ClientState(enum.IntEnum):
 
 def get_task_end(report: CheckIn, reported_at: float) -> float:
     return math.inf if report.task_end_seconds is None else reported_at + report.task_end_seconds
+
+
+def create_id_set(client_ids: Iterable[str]) -> Set[str]:
+    """Each garbage collection visits every element of a set, but skips a dict of strings."""
+    return dict.fromkeys(client_ids).keys()
 
 
 class _Columns:
@@ -275,7 +280,10 @@ class ClientTable(_Columns, Mapping[str, int]):
             self._delivered_ids.pop(number, None)
         for number, client_ids in cohorts.items():
             if client_ids is not self._cohorts.get(number):
-                rows, self.member_ids[number] = self.find_rows(client_ids, has_former=True), set(client_ids)
+                rows, self.member_ids[number] = (
+                    self.find_rows(client_ids, has_former=True),
+                    create_id_set(client_ids),
+                )
                 self.member_bits &= ~_get_round_bit(number)
                 self.member_bits[rows] |= _get_round_bit(number)
                 self.was_assigned[rows] = True

@@ -1,8 +1,9 @@
 """The timeouts of a job's invited clients, and the decision on each uninvited one. No I/O."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from statistics import median
 
 import numpy as np
@@ -18,6 +19,7 @@ from fedlap.coordinator.scheduling.client_table import (
     Flags,
     Integers,
     Rows,
+    create_id_set,
     get_task_end,
 )
 from fedlap.coordinator.scheduling.planner import (
@@ -77,7 +79,7 @@ class Invitations:
         self._job = job
         self._fleet = fleet
         self._revocation_change_count = 0
-        self._member_ids: set[str] = set()
+        self._member_ids: Set[str] = set()
         self._exhausted = ClientCounter()
         """Clients that have reported too little privacy budget for the oldest open round."""
         self._excluded_until: dict[str, int] = {}
@@ -416,7 +418,7 @@ class Invitations:
         clients, version = self.clients, job.latest_version
         self.latest_version = version
         clients.record_cohorts({cohort.round: cohort.client_ids for cohort in job.cohorts})
-        self._member_ids = set[str]().union(*clients.member_ids.values())
+        self._member_ids = create_id_set(itertools.chain(*clients.member_ids.values()))
         self.withdrawn_ids &= self._member_ids
         self.surplus_ids &= self._member_ids
         self.supply.record_cohorts(clients.member_ids)

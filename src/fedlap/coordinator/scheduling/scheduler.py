@@ -16,7 +16,7 @@ from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.allocation.job_share import JobDemand
 from fedlap.coordinator.scheduling import round_machine as events
 from fedlap.coordinator.scheduling.budget_reserve import BudgetReserve
-from fedlap.coordinator.scheduling.client_table import ClientState, Floats, Rows
+from fedlap.coordinator.scheduling.client_table import ClientState, Floats, Rows, create_id_set
 from fedlap.coordinator.scheduling.estimator import FleetEstimator
 from fedlap.coordinator.scheduling.forecast import MIN_FIT, USEFUL_FIT, Forecast, RoundSpan
 from fedlap.coordinator.scheduling.invitations import Invitations
@@ -195,7 +195,7 @@ class Scheduler:
         )
         stalled_rows = clients.list_rows(ClientState.STALLED)
         classified = events.ClientsClassified(
-            set(clients.list_ids(active_rows)),
+            create_id_set(clients.list_ids(active_rows)),
             set(invitations.withdrawn_ids),
             set(clients.list_ids(stalled_rows)),
             invitations.round_seconds,
