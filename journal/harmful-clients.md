@@ -3,6 +3,8 @@
 **Problem.** The goal was that 1% of a cohort, sending the worst update that passes the range check, leaves 90% of the gain. In the first [rehearsal](rehearsal.md) 1% raised the loss from 2.85 to 5.67.
 A zero-knowledge range proof was ruled out.
 
+[A proof](norm-proof.md) has since replaced the range check, and meets the goal. The rest of this entry describes the range check.
+
 **Result.** The goal is missed, and no check on blinded sums can meet it. One mechanism shipped: a tighter clamp on the sums, without which a single client undid the job.
 
 ## Two attacks

@@ -52,6 +52,24 @@ A random key in each job's record would have needed no fingerprint, but puts a s
 
 **Capabilities are attributes.** `max_job_format` was a second filter beside `eligibility` in the allocator, the check-in service, the fleet's sample and the planner. A reserved prefix reuses the first filter, and the second is deleted.
 
+## Harmful clients
+
+The goal was that 1% of harmful clients leave 90% of the gain. [The script](experiments/harmful_rehearsal.py) rehearses SmolLM2 with the noise of 100M-parameter blocks: 6,500 of a million phones at epsilon 2, two trained clients, and one seed.
+Harmful clients send 1.50 times the largest norm in every round. That overstates them: their budgets pay for few such rounds, and the search that reaches 1.50 works only for two values. The loss starts at 2.854.
+
+| Harmful clients | Round 60 | 120 | 180 | 240 | 300 | Gain that stays |
+|---|---|---|---|---|---|---|
+| None | 2.393 | 2.328 | 2.274 | 2.226 | 2.152 | |
+| 1%, dense | 2.404 | 2.338 | 2.286 | 2.251 | 2.159 | 99% |
+| 1%, sparse | 2.394 | 2.335 | 2.274 | 2.234 | 2.150 | 100% |
+| 5%, dense | 2.431 | 2.477 | 2.937 | 3.181 | 3.713 | Ruined |
+| 5%, sparse | 2.441 | 2.396 | 2.574 | 2.744 | 2.923 | Ruined |
+
+The goal is met, so single values got no bound of their own. **A short run misleads:** 5% still kept 90% of the gain at round 60, and the prototype's 60-round run had suggested that 5% is tolerable.
+
+The proof also bounds forged statistics, to 1.3 clients with noise. A forger then decided no pause of a private job with one set, in 60 healthy and 20 diverging simulated jobs.
+Without noise the limit is 9 clients, because the digits of an honest client's fields have a larger norm than their highest digits. That still pauses a job of 399 clients with one set.
+
 ## What it costs
 
 Plans with noise keep their ring and size: the target's update has 3.1 million words of 20 bits, and 7.82 MB. Without noise the sketch's limit now decides the resolution of a large update.

@@ -31,6 +31,7 @@
 | `audit/test_privacy_checks.py`: `update_above_the_clipping_norm`, `updates_without_a_mask` | The same planted faults and assertions. They are planted in every party, so that the proofs pass |
 | `coordinator/test_quality.py`: `a_forger_does_not_pause_the_job_of_a_small_fleet` (xfail) | `a_forger_does_not_decide_the_pause_of_a_private_job_with_one_set` passes |
 | `a_forger_does_not_pause_a_job_without_noise_under_the_default_minimum_sum` | Its forged words now have a proof, and it runs until the first total evaluation. The same two cases are still xfail |
+| `coordinator/test_job_view.py`: `the_ratio_of_a_private_job_counts_real_tokens_or_says_that_it_is_scheduled` | The new counter changed its seeded noise, which gave 2.21 against 2 ± 0.15. Thirty seeds have a mean of 1.99 and a deviation of 0.085. It now requires the mean of eight seeds, that one included, within 0.1 |
 | `fleet/test_emulation.py`: `each_defect_is_refused_for_its_own_reason` | Random values fail both the commitment and the proof |
 | `javascript/test_range_buckets.py` | There are no buckets. The golden vectors have updates of several groups |
 | `key_holder/test_randomness.py`: `range_sums_have_blinding_that_follows_the_noise_and_that_the_mask_seed_does_not_give` | `wires_that_the_key_holders_see_are_uniform_for_zeros_and_for_the_same_mask`, `proof_seed_does_not_follow_from_the_mask_seed` |

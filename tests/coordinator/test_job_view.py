@@ -150,8 +150,11 @@ def test_privacy_noise_is_named_and_is_no_trend():
 
 
 def test_the_ratio_of_a_private_job_counts_real_tokens_or_says_that_it_is_scheduled():
-    answer = get_answers(create_evaluated_job([None] * 300, 8, token_share=0.5))["transfers"]
-    assert float(answer.headline.removeprefix("Yes, but ")[:4]) == pytest.approx(2, abs=0.15)
+    ratios = []
+    for seed in range(8):  # The noise gives one ratio a standard deviation of 0.085.
+        answer = get_answers(create_evaluated_job([None] * 300, 8, token_share=0.5, seed=seed))["transfers"]
+        ratios.append(float(answer.headline.removeprefix("Yes, but ")[:4]))
+    assert sum(ratios) / len(ratios) == pytest.approx(2, abs=0.1)
     assert "scheduled training 6.0 s" in answer.detail and answer.detail.endswith("The rest is idle time.")
     job = create_evaluated_job([None] * 5, 8, step_share=0.5, token_share=0.5)
     answer = get_answers(job)["transfers"]

@@ -48,7 +48,7 @@ def sum_statistics(job, round_number, clients, seed=0, forged_words=0):
     return decode_statistics(job, round_number, sums, len(clients))
 
 
-def create_history(job, list_members, round_count=None, forged_words=0, **fields):
+def create_history(job, list_members, round_count=None, forged_words=0, seed=0, **fields):
     """`list_members(round)` gives each contributor's held-out loss as a function of the version, or None."""
     history = []
     for number in range(1, (round_count or job.spec.rounds) + 1):
@@ -58,7 +58,7 @@ def create_history(job, list_members, round_count=None, forged_words=0, **fields
             if evaluation and get_loss:
                 difference = get_loss(evaluation.candidate_version) - get_loss(evaluation.reference_version)
             clients.append(ClientStatistics(loss_difference=difference, **fields))
-        statistics = sum_statistics(job, number, clients, forged_words=forged_words)
+        statistics = sum_statistics(job, number, clients, seed, forged_words)
         summary = create_summary(number, counted_count=len(clients))
         history.append(add_statistics(job, summary, statistics, history))
     return history
