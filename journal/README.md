@@ -78,6 +78,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [A base plus trained values](client-store.md) |
 |  | [Keeping a job's gain in a 4-bit file](gguf-export.md) |
 |  | [The native training engine](engine.md) |
+|  | [The native client's trainer, clang and unequal cores](native-trainer.md) |
 |  | [Private rounds with the engine](packed-steps.md) |
 |  | [Testing the client on real processes](client-tester.md) |
 |  | [Measuring a client's upload rate](client-upload-rate.md) |

@@ -1,6 +1,7 @@
 #include "thread_pool.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "error.h"
@@ -10,13 +11,18 @@ namespace fedlap {
 constexpr std::chrono::milliseconds kCancellationPollInterval{50};
 // Waking a sleeping thread takes longer than many tasks do.
 constexpr std::chrono::microseconds kSpinDuration{200};
+// The weight of one run_tasks in a worker's slowness. The limit keeps one preemption from excluding it for
+// long.
+constexpr double kSampleWeight = 0.2, kMaxSlowness = 16;
+// Without a comparison, its slowness falls by this share, so that it is measured again after a move to a
+// faster core.
+constexpr double kIdleDecay = 0.005;
 
 ThreadPool::ThreadPool(const fedlap_options& options, Index scratch_bytes) : options_(options) {
-  scratch_arenas_.emplace_back(scratch_bytes);
+  for (Index index = 0; index < options.thread_count; ++index) workers_.emplace_back(scratch_bytes);
   try {
     for (Index index = 1; index < options.thread_count; ++index) {
-      workers_.emplace_back(&ThreadPool::run_worker, this,
-                            std::ref(scratch_arenas_.emplace_back(scratch_bytes)));
+      threads_.emplace_back(&ThreadPool::run_worker, this, std::ref(workers_[index]));
     }
   } catch (...) {
     stop_workers();
@@ -25,13 +31,15 @@ ThreadPool::ThreadPool(const fedlap_options& options, Index scratch_bytes) : opt
 }
 
 void ThreadPool::run_tasks(Index task_count, const Task& task) {
+  check_cancellation();
   Lock lock(mutex_);
   task_ = &task;
   task_count_ = task_count;
   started_count_ = 0;
   notify_change();
-  run_pending_tasks(lock, scratch_arenas_.front());
-  while (running_count_ > 0) wait_for_change(lock);
+  run_pending_tasks(lock, workers_.front());
+  while (running_count_ > 0 || started_count_ < task_count_) wait_for_change(lock);
+  update_slowness();
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }
 
@@ -41,30 +49,64 @@ void ThreadPool::run_ranges(Index total_count, Index range_size, const RangeTask
   });
 }
 
-void ThreadPool::run_worker(Arena& scratch) {
+void ThreadPool::run_worker(Worker& worker) {
   Lock lock(mutex_);
   while (!is_stopping_) {
-    run_pending_tasks(lock, scratch);
+    run_pending_tasks(lock, worker);
     wait_for_change(lock);
   }
 }
 
-void ThreadPool::run_pending_tasks(Lock& lock, Arena& scratch) {
-  while (started_count_ < task_count_) {
+void ThreadPool::run_pending_tasks(Lock& lock, Worker& worker) {
+  while (should_start_task(worker)) {
     const Index index = started_count_++;
     ++running_count_;
     lock.unlock();
     try {
-      if (&scratch == &scratch_arenas_.front()) check_cancellation();
-      const Arena::Scope scope(scratch);
-      (*task_)(index, scratch);
+      if (&worker == &workers_.front()) check_cancellation();
+      const Arena::Scope scope(worker.scratch);
+      const Clock::time_point start_time = Clock::now();
+      (*task_)(index, worker.scratch);
+      const std::chrono::duration<double> duration = Clock::now() - start_time;
       lock.lock();
+      ++worker.task_count;
+      worker.seconds += duration.count();
     } catch (...) {
       lock.lock();
       if (!error_) error_ = std::current_exception();
       started_count_ = task_count_;
     }
     if (--running_count_ == 0 && started_count_ == task_count_) notify_change();
+  }
+}
+
+// A slow worker leaves the last tasks to faster ones, if they would finish them all before it finishes one.
+// The fastest worker never does. Each of the others is on average halfway through a task.
+bool ThreadPool::should_start_task(const Worker& worker) const {
+  Index faster_count = 0;
+  for (const Worker& other : workers_)
+    faster_count += Index(std::max(worker.slowness / other.slowness - 0.5, 0.0));
+  return started_count_ + faster_count < task_count_;
+}
+
+// The tasks of one run_tasks have about equal costs, so their durations compare the workers.
+void ThreadPool::update_slowness() {
+  double min_seconds = INFINITY;
+  Index active_count = 0;
+  for (const Worker& worker : workers_) {
+    if (!worker.task_count) continue;
+    min_seconds = std::min(min_seconds, worker.seconds / double(worker.task_count));
+    ++active_count;
+  }
+  for (Worker& worker : workers_) {
+    if (worker.task_count && active_count > 1 && min_seconds > 0) {
+      const double sample = worker.seconds / double(worker.task_count) / min_seconds;
+      worker.slowness += kSampleWeight * (std::min(sample, kMaxSlowness) - worker.slowness);
+    } else {
+      worker.slowness -= kIdleDecay * (worker.slowness - 1);
+    }
+    worker.task_count = 0;
+    worker.seconds = 0;
   }
 }
 
@@ -79,7 +121,7 @@ void ThreadPool::stop_workers() {
   is_stopping_ = true;
   notify_change();
   lock.unlock();
-  for (std::thread& worker : workers_) worker.join();
+  for (std::thread& thread : threads_) thread.join();
 }
 
 void ThreadPool::notify_change() {

@@ -16,7 +16,7 @@
 namespace fedlap {
 
 // Callers cut work into tasks by shapes alone, and no two tasks write one value. So results do not depend
-// on the number of threads.
+// on the number of threads, or on which thread runs a task.
 class ThreadPool {
  public:
   using Task = std::function<void(Index index, Arena& scratch)>;
@@ -34,8 +34,20 @@ class ThreadPool {
   using Clock = std::chrono::steady_clock;
   using Lock = std::unique_lock<std::mutex>;
 
-  void run_worker(Arena& scratch);
-  void run_pending_tasks(Lock& lock, Arena& scratch);
+  struct Worker {
+    explicit Worker(Index scratch_bytes) : scratch(scratch_bytes) {}
+
+    Arena scratch;
+    double slowness = 1;  // Its time for a task, relative to that of the fastest worker.
+    // Of the tasks that it has completed in the current run_tasks.
+    Index task_count = 0;
+    double seconds = 0;
+  };
+
+  void run_worker(Worker& worker);
+  void run_pending_tasks(Lock& lock, Worker& worker);
+  bool should_start_task(const Worker& worker) const;
+  void update_slowness();
   void check_cancellation();
   void stop_workers();
   void notify_change();
@@ -43,8 +55,8 @@ class ThreadPool {
 
   const fedlap_options options_;
   Clock::time_point next_poll_time_;
-  std::deque<Arena> scratch_arenas_;  // The first is the calling thread's.
-  std::vector<std::thread> workers_;
+  std::deque<Worker> workers_;  // The first is the calling thread.
+  std::vector<std::thread> threads_;
 
   std::mutex mutex_;
   std::condition_variable change_condition_;

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdio>
+#include <thread>
 
 #include "golden.h"
 
@@ -62,6 +63,25 @@ void test_replaced_product(const Golden& golden) {
   CHECK(call_count > 0);
 }
 
+// Slow threads leave tasks to the others, also if the calling thread is one of them.
+void test_unequal_threads(const Golden& golden) {
+  static const std::thread::id caller_id = std::this_thread::get_id();
+  static std::chrono::microseconds caller_delay, worker_delay;
+  const ModelPointer model = golden.create_model(nullptr, [](const fedlap_product* product) {
+    fedlap_product first_group = *product;  // Any function of the inputs serves, and this one is fast.
+    first_group.depth = FEDLAP_GROUP_SIZE;
+    multiply_by_definition(&first_group);
+    std::this_thread::sleep_for(std::this_thread::get_id() == caller_id ? caller_delay : worker_delay);
+  });
+  const Results expected = golden.train_model(model.get(), {1, 0, nullptr, nullptr});
+  for (std::chrono::microseconds* delay : {&caller_delay, &worker_delay}) {
+    *delay = std::chrono::milliseconds(5);
+    const Results results = golden.train_model(model.get(), {3, 0, nullptr, nullptr});
+    CHECK(results.losses == expected.losses && results.gradient == expected.gradient);
+    *delay = {};
+  }
+}
+
 }  // namespace
 
 void test_gradients(const Golden& golden) {
@@ -74,4 +94,5 @@ void test_gradients(const Golden& golden) {
     CHECK(recomputed.losses == results.losses && recomputed.gradient == results.gradient);
   }
   test_replaced_product(golden);
+  test_unequal_threads(golden);
 }
