@@ -3,8 +3,7 @@
 #include <utf8proc.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
+#include <map>
 
 #include "common/bytes.h"
 
@@ -21,13 +20,12 @@ bool is_whitespace(char32_t code_point) {
          (code_point >= 0x1c && code_point <= 0x1f);
 }
 
-std::string map_text(std::string_view text, int options) {
-  utf8proc_uint8_t* output = nullptr;
-  const auto size_bytes =
-      utf8proc_map(view_bytes(text).data(), text.size(), &output, utf8proc_option_t(options));
-  const std::unique_ptr<void, void (*)(void*)> owner(output, std::free);
-  check_input(size_bytes >= 0, "cannot normalise a text: ", utf8proc_errmsg(size_bytes));
-  return {output, output + size_bytes};
+// Returns the full case folding or the canonical decomposition, by `options`, of one character.
+std::u32string map_character(char32_t code_point, utf8proc_option_t options) {
+  utf8proc_int32_t output[8];
+  const auto count = utf8proc_decompose_char(code_point, output, std::size(output), options, nullptr);
+  check_input(count >= 0 && size_t(count) <= std::size(output), "cannot normalise a character");
+  return {output, output + count};
 }
 
 }  // namespace
@@ -82,8 +80,33 @@ std::string_view strip_whitespace(std::string_view text, bool strips_start, bool
   return text;
 }
 
+// utf8proc_map would order the combining marks in quadratic time: 28 s for a pasted text with 80,000.
 std::string fold_text(std::string_view text) {
-  return map_text(map_text(text, UTF8PROC_STABLE | UTF8PROC_COMPOSE), UTF8PROC_CASEFOLD);
+  std::vector<utf8proc_int32_t> code_points;
+  std::map<int, std::u32string> marks;  // By combining class, since the last character of class 0.
+  const auto append_marks = [&] {
+    for (const auto& [combining_class, run] : marks)
+      code_points.insert(code_points.end(), run.begin(), run.end());
+    marks.clear();
+  };
+  for (size_t offset = 0; offset < text.size();) {
+    for (const char32_t part : map_character(read_code_point(text, offset), UTF8PROC_DECOMPOSE)) {
+      if (const int combining_class = utf8proc_get_property(part)->combining_class) {
+        marks[combining_class] += part;
+      } else {
+        append_marks();
+        code_points.push_back(part);
+      }
+    }
+  }
+  append_marks();
+  code_points.resize(utf8proc_normalize_utf32(code_points.data(), code_points.size(),
+                                              utf8proc_option_t(UTF8PROC_STABLE | UTF8PROC_COMPOSE)));
+  std::string folded;
+  for (const char32_t code_point : code_points) {
+    for (const char32_t part : map_character(code_point, UTF8PROC_CASEFOLD)) folded += encode_utf8(part);
+  }
+  return folded;
 }
 
 }  // namespace fedlap::sdk

@@ -7,6 +7,8 @@ namespace fedlap::sdk {
 namespace {
 
 constexpr size_t kMaxPrivateWindowCount = 512, kMaxHeldOutLength = 256;
+// Encoding a long segment again for each of its windows would take as long as training them.
+constexpr size_t kMinCachedWindowCount = 8, kMaxCachedTokens = 1 << 21;
 
 uint64_t compute_chat_key(const std::string& json_text) {
   const Hash hash = compute_sha256(view_bytes(json_text));
@@ -80,29 +82,37 @@ ChatCounts Dataset::count_chats() const {
 }
 
 // A chat that has changed since the snapshot may now be held out, or have another date.
-std::optional<Chat> Dataset::read_chat(const ChatEntry& entry) const {
+std::optional<std::string> Dataset::read_chat(const ChatEntry& entry) const {
   control_.check_cancellation();
-  const std::optional<std::string> json_text = source_.read_chat(entry.source_index);
-  if (!json_text || compute_chat_key(*json_text) != entry.key) return std::nullopt;
-  return parse_chat(*json_text);
+  std::optional<std::string> json_text = source_.read_chat(entry.source_index);
+  return json_text && compute_chat_key(*json_text) == entry.key ? json_text : std::nullopt;
 }
 
 EncodedSegment Dataset::encode_segment(const Chat& chat, size_t index) const {
   return encoder_.encode_segment(chat, index, job_.is_private() ? kMaxPrivateWindowCount : SIZE_MAX);
 }
 
-std::vector<Example> Dataset::load_examples(Segment& segment) {
-  const std::optional<Chat> chat = read_chat(segment.chat);
-  if (!chat) return {};
-  EncodedSegment encoded = encode_segment(*chat, segment.index);
+// Returns nullptr if the segment has no example now.
+std::shared_ptr<const std::vector<Example>> Dataset::load_examples(Segment& segment) {
+  const std::optional<std::string> json_text = read_chat(segment.chat);
+  if (!json_text) return nullptr;
+  if (segment.cached_examples) return segment.cached_examples;
+  EncodedSegment encoded = encode_segment(parse_chat(*json_text), segment.index);
   segment.example_count = encoded.windows.size();
   segment.is_complete = encoded.is_complete;
-  return std::move(encoded.windows);
+  const auto examples = std::make_shared<const std::vector<Example>>(std::move(encoded.windows));
+  if (examples->size() >= kMinCachedWindowCount) {
+    size_t window_count = examples->size();
+    for (const auto& [key, other] : segments_)
+      window_count += other.cached_examples ? other.example_count : 0;
+    if (window_count * encoder_.get_max_length() <= kMaxCachedTokens) segment.cached_examples = examples;
+  }
+  return examples->empty() ? nullptr : examples;
 }
 
 bool Dataset::has_training_example() {
   for (auto& [key, segment] : segments_) {
-    if (segment.example_count && !load_examples(segment).empty()) return true;
+    if (segment.example_count && load_examples(segment)) return true;
   }
   return false;
 }
@@ -131,11 +141,11 @@ std::optional<Example> Dataset::draw_example() {
     }
     Segment& segment = *pending_segments_.back();
     pending_segments_.pop_back();
-    const std::vector<Example> examples = load_examples(segment);
-    segment.round_draw_count = examples.empty() ? SIZE_MAX : segment.round_draw_count + 1;
-    if (examples.empty()) continue;
-    return examples[((segment.chat.key ^ window_offset_.value_or(0)) / 2 + segment.draw_count++) %
-                    examples.size()];
+    const auto examples = load_examples(segment);
+    segment.round_draw_count = examples ? segment.round_draw_count + 1 : SIZE_MAX;
+    if (!examples) continue;
+    return (*examples)[((segment.chat.key ^ window_offset_.value_or(0)) / 2 + segment.draw_count++) %
+                       examples->size()];
   }
 }
 
@@ -149,12 +159,15 @@ std::vector<Example> Dataset::draw_held_out_examples(size_t max_token_count, uin
   std::vector<Example> examples;
   size_t token_count = 0;
   for (const ChatEntry& entry : entries) {
-    std::optional<Chat> chat = read_chat(entry);
-    if (!chat || (chat->reply_indexes = list_held_out_replies(*chat, entry.use)).empty()) continue;
-    const size_t segment = generator() % chat->reply_indexes.size() / kSegmentReplyCount;
+    const std::optional<std::string> json_text = read_chat(entry);
+    if (!json_text) continue;
+    Chat chat = parse_chat(*json_text);
+    chat.reply_indexes = list_held_out_replies(chat, entry.use);
+    if (chat.reply_indexes.empty()) continue;
+    const size_t segment = generator() % chat.reply_indexes.size() / kSegmentReplyCount;
     std::optional<Example> selected;
     size_t target_count = 0;
-    for (const Example& window : encode_segment(*chat, segment).windows) {
+    for (const Example& window : encode_segment(chat, segment).windows) {
       for (const Example& part : split_example(window, kMaxHeldOutLength)) {
         target_count += part.target_positions.size();
         if (generator() % target_count < part.target_positions.size()) selected = part;

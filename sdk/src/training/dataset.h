@@ -1,4 +1,4 @@
-// The host's chats as examples, which are encoded when they are drawn. It keeps no text.
+// The host's chats as examples, which are encoded when they are drawn.
 #pragma once
 
 #include <random>
@@ -66,12 +66,13 @@ class Dataset {
     size_t example_count = 1;  // It is 1 until the segment has been encoded.
     size_t draw_count = 0, round_draw_count = 0;
     bool is_complete = true;
+    std::shared_ptr<const std::vector<Example>> cached_examples;
   };
 
   static std::optional<Summary> summarise_chat(const std::string& json_text);
-  std::optional<Chat> read_chat(const ChatEntry& entry) const;
+  std::optional<std::string> read_chat(const ChatEntry& entry) const;
   EncodedSegment encode_segment(const Chat& chat, size_t index) const;
-  std::vector<Example> load_examples(Segment& segment);
+  std::shared_ptr<const std::vector<Example>> load_examples(Segment& segment);
 
   const JobDescriptor& job_;
   const ChatEncoder& encoder_;

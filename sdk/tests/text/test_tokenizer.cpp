@@ -57,6 +57,20 @@ TEST_CASE("random texts have the tokens of tokenizers") {
   }
 }
 
+TEST_CASE("a text is folded and split as in Python") {
+  for (const JsonView& item : list_cases(load_json_file(get_fixture_path("text/folding.json")))) {
+    CHECK((fold_text(item["text"].get_string()) == item["folded"].get_string()));
+    CHECK(split_at_whitespace(item["text"].get_string()).size() == item["word_count"].get_integer());
+  }
+  CHECK(fold_text("").empty());
+}
+
+TEST_CASE("a million combining marks are ordered") {
+  std::string above, below;
+  for (int count = 0; count < 500000; ++count) above += "\u0305", below += "\u0316";
+  CHECK((fold_text("A" + above + below) == "a" + below + above));
+}
+
 TEST_CASE("an escaped special token is encoded as text") {
   const auto tokenizer = load_tokenizer("text/gpt-2");
   CHECK(tokenizer->encode_text("<|im_end|>").size() == 1);

@@ -101,8 +101,9 @@ TEST_CASE_FIXTURE(TestDataset, "short rounds draw the least used chats first acr
 }
 
 TEST_CASE_FIXTURE(TestDataset, "a chat that is deleted or edited after the snapshot is not used") {
-  source.chats = {find_chat(false), find_chat(false), find_chat(false), find_chat(true)};
+  source.chats = {find_chat(false, 500), find_chat(false), find_chat(false), find_chat(true)};
   refresh_chats();
+  REQUIRE(draw_round(0).size() > 10);  // The first chat's windows are now cached.
   source.chats = {std::nullopt, find_chat(true), source.chats[2], find_chat(false)};
   CHECK(draw_round(0).size() == 1);
   CHECK(dataset.draw_held_out_examples(1000, 0).empty());
