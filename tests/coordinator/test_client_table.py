@@ -5,7 +5,9 @@ import random
 import numpy as np
 import pytest
 
+from fedlap.aggregation.fleet.fleet_sample import FleetSample
 from fedlap.coordinator.scheduling.client_table import ClientState, ClientTable
+from fedlap.coordinator.scheduling.scheduler import Scheduler
 from fedlap.protocol.device_messages import CheckIn
 from tests.coordinator.scheduled_fleet import ScheduledFleet
 
@@ -51,3 +53,14 @@ def test_clients_that_come_and_go_without_a_commit_do_not_grow_the_table():
         fleet.send_reports({f"visitor-{index}": CheckIn("job", is_available=False)})
         fleet.scheduler.refresh_plans(fleet.now, is_forced=True)
     assert fleet.scheduler.invitations.clients.row_count < 300
+
+
+def test_frequent_revocations_reach_every_member_of_a_large_job_in_bounded_steps():
+    fleet, sample = ScheduledFleet(1200, clients_per_round=1000), FleetSample()
+    invitations = Scheduler(fleet.descriptor, fleet.job, 0.0, sample).invitations
+    member_ids, withdrawn_counts = fleet.job.cohorts[0].client_ids, [0]
+    for change_count in range(1, 7):
+        sample.apply_revocations({f"subject:{key}" for key in member_ids}, change_count)
+        invitations.apply_revocations()
+        withdrawn_counts.append(len(invitations.withdrawn_ids))
+    assert withdrawn_counts[-1] == len(member_ids) and max(np.diff(withdrawn_counts)) < 300

@@ -35,6 +35,8 @@ from fedlap.transport.access import PACER_KEY
 from fedlap.transport.server import create_response, get_identity, read_body
 
 _DECISION_TIMEOUT_SECONDS = 0.75
+# With long rounds the leader may poll only twice a second, and from another site. A client then waits 3 s.
+_LONG_DECISION_FACTOR, _LONG_STALL_TIMEOUT_SECONDS = 1.6, 4.0
 # Without an exchange for this many stall timeouts, this aggregator may be the one that is cut off.
 _LEADER_TIMEOUT_STALL_TIMEOUTS = 2
 _MIN_LEADER_TIMEOUT_SECONDS = 3.0
@@ -156,7 +158,7 @@ class CheckInService:
             # The next exchange takes the report, and the one after it brings the decision.
             batch_count = self._batch_count + 2
             await self._exchanged.wait_until(
-                lambda: self._batch_count >= batch_count, _DECISION_TIMEOUT_SECONDS
+                lambda: self._batch_count >= batch_count, self._compute_decision_timeout()
             )
         return await self._create_ended_job_reply(client_id, request) or self._create_reply(
             client_id, request
@@ -190,6 +192,14 @@ class CheckInService:
             contacts=tuple(contacts.values()),
             fleet_snapshot=self.fleet_sample.create_snapshot(now) if update.needs_fleet_snapshot else None,
             unadopted_job_ids=self.invitations.unadopted_job_ids,
+        )
+
+    def _compute_decision_timeout(self) -> float:
+        """A client whose invitation arrives later has left, and the leader counts it until it is absent."""
+        stall_timeouts = (item.job.stall_timeout_seconds for item in self.invitations.jobs.values())
+        seconds = min(self._require_announcement().failure_timeout_seconds, *stall_timeouts)
+        return _DECISION_TIMEOUT_SECONDS * (
+            _LONG_DECISION_FACTOR if seconds >= _LONG_STALL_TIMEOUT_SECONDS else 1
         )
 
     def _is_entry_awaited(self, job_id: str) -> bool:

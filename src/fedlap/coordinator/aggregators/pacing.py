@@ -12,7 +12,7 @@ DECISION_INTERVAL_SECONDS = 0.02
 """While clients await their invitation."""
 # An exchange costs the leader about half a millisecond, so many aggregators share these rates.
 _EXCHANGES_PER_SECOND, _DECISIONS_PER_SECOND = 100, 400
-# An aggregator holds an uninvited client's check-in for 0.75 s, in which its invitation must arrive.
+# An aggregator holds an uninvited client's check-in for at most 1.2 s, in which its invitation must arrive.
 _MAX_INTERVAL_SECONDS, _MAX_DECISION_INTERVAL_SECONDS = 0.5, 0.125
 _MIN_EXCHANGES_PER_ROUND = 40
 # Check-ins per second, of which each costs a TLS handshake. A job gets 1 at each aggregator, up to this sum.

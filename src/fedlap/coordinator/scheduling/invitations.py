@@ -67,6 +67,8 @@ _ABSENCE_ROUNDS = 8
 _EXCLUSION_ROUNDS = 50
 # Without a commit, the table drops its former clients once it has this many rows per invited or planned one.
 _MAX_ROW_FACTOR = 16
+# A check takes a few microseconds, and all jobs make theirs in the same iteration of the event loop.
+_REVOCATION_CHECKS_PER_CALL = 256
 _HELD_STATUSES = {
     ClientState.READY: ClientStatus.READY,
     ClientState.CATCHING_UP: ClientStatus.LOADING,
@@ -79,6 +81,8 @@ class Invitations:
         self._job = job
         self._fleet = fleet
         self._revocation_change_count = 0
+        self._unchecked_ids: dict[str, None] = {}
+        """The clients that apply_revocations has yet to check."""
         self._member_ids: Set[str] = set()
         self._exhausted = ClientCounter()
         """Clients that have reported too little privacy budget for the oldest open round."""
@@ -320,12 +324,21 @@ class Invitations:
             self.withdrawn_ids.add(client_id)
 
     def apply_revocations(self) -> bool:
-        """Treat the revoked clients as withdrawn. Return whether the fleet's revocations have changed."""
-        fleet = self._fleet
-        if self._revocation_change_count == fleet.revocation_change_count:
+        """Treat the revoked clients as withdrawn. A large job needs several calls for all its clients.
+
+        Return True if this call has checked the last of them against changed revocations.
+        """
+        fleet, unchecked_ids = self._fleet, self._unchecked_ids
+        if self._revocation_change_count != fleet.revocation_change_count:
+            self._revocation_change_count = fleet.revocation_change_count
+            # Those that are still due keep their turn, however often the revocations change.
+            unchecked_ids.update(
+                dict.fromkeys(itertools.chain(self.clients, self._member_ids, self._exhausted.values))
+            )
+        elif not unchecked_ids:
             return False
-        self._revocation_change_count = fleet.revocation_change_count
-        for client_id in {*self.clients, *self._member_ids, *self._exhausted.values}:
+        for client_id in list(itertools.islice(unchecked_ids, _REVOCATION_CHECKS_PER_CALL)):
+            del unchecked_ids[client_id]
             row = self.clients.get_row(client_id)
             token_id = "" if row is None else self.clients.token_id[row]
             _, *client_keys = list_token_keys(client_id, token_id)
@@ -339,7 +352,7 @@ class Invitations:
                 and fleet.is_revoked(client_id, token_id)
             ):
                 self.clients.remove_client(client_id)
-        return True
+        return not unchecked_ids
 
     def classify_clients(self, patch_size_bytes: float, now: float) -> Integers:
         """Return the present ClientState of each of `clients.list_rows()`."""
