@@ -51,6 +51,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Hours and phone-hours to quality](hours-to-quality.md) |
 |  | [Harmful clients at the target's size](harmful-clients.md) |
 |  | [The key holders' records, and where their time goes](key-holder-records.md) |
+|  | [Workers and one queue for the key holders](key-holder-workers.md), and [the tests that changed](changed-tests/key-holder-workers.md) |
 |  | [Budgets per period](budget-periods.md)
 |  | [The cost ledger: a set of releases, on disk](cost-ledger.md) |
 |  | [A key lives for 30 days without a renewal](key-lifetime.md) |
