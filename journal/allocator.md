@@ -26,6 +26,7 @@ The reviewer's prototype had ten rules. It protected the healthy job, but three 
 
 Two first guesses failed the deterministic test in which three of six clients hang in one job, which must finish within 400 s with a timeout of 60 s.
 Lengthening the timeout at every expiry needed 540 s for three attempts. Forgetting the failed clients at any commit repeated the search, because an open round had committed with the updates of earlier attempts.
+The same test showed that a round without a deadline waited for members that had withdrawn, until its job timed out with enough updates. Such a round is now sealed at once.
 
 ## Hung trainers
 
