@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from fedlap.codec.grid import add_grid
 from fedlap.coordinator.api.submission import Submission
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import FedlapError
@@ -69,15 +68,15 @@ async def test_submission_accepts_a_blob_whose_repair_restores_its_file_name(tmp
 
 
 async def test_no_grid_is_computed_from_bytes_that_change_after_their_verification(tmp_path, monkeypatch):
-    def damage_and_add_grid(job, read_block):
-        for path in tmp_path.glob("nodes/coordinator-1/data/blobs/*"):
-            if path.stat().st_size == job.layout.blocks[0].size_bytes:
-                flip_bit(path, 1001, 0x40)
-        return add_grid(job, read_block)
+    async def damage_and_add_grid(submission, job):
+        for digest in job.model.block_digests:
+            flip_bit(tmp_path / "nodes/coordinator-1/data/blobs" / digest, 1001, 0x40)
+        return await add_grid(submission, job)
 
+    add_grid = Submission._add_grid
     async with run_servers(tmp_path) as operator:
         with monkeypatch.context() as patch, pytest.raises(FedlapError, match="does not match its digest"):
-            patch.setattr("fedlap.coordinator.api.submission.add_grid", damage_and_add_grid)
+            patch.setattr(Submission, "_add_grid", damage_and_add_grid)
             await submit_tiny_job(operator, tmp_path / "model", SPEC)
         assert not (await operator.list_jobs()).jobs
         await submit_tiny_job(operator, tmp_path / "model", SPEC)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import signal
 import time
@@ -10,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.disk_space import DiskSpace, estimate_working_bytes
 from fedlap.coordinator.state import service_state
 from fedlap.coordinator.state.store import StateStore
 from fedlap.key_holder.store import KeyHolderStore
@@ -20,18 +21,20 @@ from fedlap.operations.job_control.jobs import validate_continuation
 from fedlap.operations.operator_client import OperatorClient
 from fedlap.protocol.encoding import compute_digest, decode_message
 from fedlap.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
-from fedlap.protocol.job import JobDescriptor, JobSpec
+from fedlap.protocol.job import JobDescriptor, JobSpec, create_descriptor
 from fedlap.protocol.log import Log
 from fedlap.protocol.operator_messages import OPERATOR_BLOB_PATH, JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
 from fedlap.replication.storage import garbage
 from fedlap.replication.storage.blob_leases import BlobLeases
+from fedlap.replication.storage.damaged_blobs import ReplicaBlobStore
 from fedlap.runtime.config import load_node_config
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.storage.blobs import BlobStore
 from tests.coordinator.fleet import run_clients, run_servers, wait_for_phase
 from tests.coordinator.jobs import create_job, create_summary
 from tests.support.cluster import run_cluster, wait_until
+from tests.support.disk_faults import flip_bit
 from tests.support.trainer import TinyTrainer, create_tiny_model, submit_tiny_job
 
 SPEC = JobSpec(rounds=2, clients_per_round=2, local_steps=2)
@@ -243,6 +246,71 @@ async def test_a_corrupt_staged_blob_is_uploaded_again(tmp_path):
         path.write_bytes(data[::-1])
         await submit_tiny_job(operator, tmp_path / "model", SPEC)
         assert path.read_bytes() == data
+
+
+async def test_followers_receive_the_staged_blobs_before_the_submission(tmp_path):
+    store = BlobStore(tmp_path / "model")
+    model = create_tiny_model(store, parameter_count=2**20)
+    async with run_cluster(tmp_path, 3) as cluster:
+        stage_blob = cluster.operator._stage_blob
+
+        async def stage_and_wait_for_copy(url, path):
+            await stage_blob(url, path)
+            await wait_until(lambda: len(list(tmp_path.glob(f"nodes/*/data/blobs/{path.name}"))) >= 2)
+
+        cluster.operator._stage_blob = stage_and_wait_for_copy
+        status = await cluster.operator.submit_job(JobSubmission("job", SPEC, model), store.get_path)
+        assert status.phase == "running"
+
+
+async def test_staged_blobs_of_models_that_fit_only_alone_are_not_replicated(tmp_path, monkeypatch, caplog):
+    store, prefetched_digests = BlobStore(tmp_path / "model"), []
+    models = [create_tiny_model(store, 8, 2**21 + 64 * index) for index in range(2)]
+
+    async def record_prefetch(store, digests):
+        prefetched_digests.extend(digests)
+
+    async def check_and_stage(model):
+        await operator.check_submission(JobSubmission("job", SPEC, model))
+        return await stage_bytes(operator, tmp_path, store.read_blob(model.block_digests[0]))
+
+    descriptor = create_descriptor("job", SPEC, models[0].layout)
+    usage = shutil.disk_usage(tmp_path)._replace(free=estimate_working_bytes(descriptor, {}) + 48 * 2**20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    monkeypatch.setattr(StateStore, "prefetch_blobs", record_prefetch)
+    caplog.set_level("INFO")
+    async with run_servers(tmp_path) as operator:
+        first_digest = await check_and_stage(models[0])
+        await wait_until(lambda: prefetched_digests)
+        await check_and_stage(models[1])
+        await wait_until(lambda: "left to their submission: the model does not fit" in caplog.text)
+    assert set(prefetched_digests) == {first_digest}
+
+
+async def test_a_held_model_is_read_again_only_if_its_file_has_changed(tmp_path, monkeypatch):
+    read_digests, quanta = [], set()
+
+    def record_reads(read_blob):
+        return lambda store, digest: read_digests.append(digest) or read_blob(store, digest)
+
+    async def submit_model(job_id):
+        read_digests.clear()
+        status = await operator.submit_job(JobSubmission(job_id, SPEC, model), store.get_path)
+        quanta.add(decode_message((directory / status.descriptor_digest).read_bytes(), JobDescriptor).quanta)
+        return set(read_digests).intersection(model.block_digests)
+
+    monkeypatch.setattr(ReplicaBlobStore, "read_blob", record_reads(ReplicaBlobStore.read_blob))
+    monkeypatch.setattr(ReplicaBlobStore, "verify_blob", record_reads(ReplicaBlobStore.verify_blob))
+    model = create_tiny_model(store := BlobStore(tmp_path / "model"), parameter_count=2**20)
+    async with run_servers(tmp_path) as operator:
+        directory = load_coordinator_config(tmp_path).data_directory / "blobs"
+        assert await submit_model("first") == set(model.block_digests)
+        assert await submit_model("second") == set()
+        flip_bit(path := directory / model.block_digests[0], 1001, 0x40)
+        os.utime(path, (1, 1))
+        assert await submit_model("third") == {path.name}
+        assert compute_digest(path.read_bytes()) == path.name
+    assert len(quanta) == 1
 
 
 async def test_a_submission_moves_on_from_a_silent_leader(tmp_path):

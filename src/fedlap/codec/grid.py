@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -39,49 +39,70 @@ Grid = tuple[Segment, ...]
 """Segments that cover a block or a range of it. Empty for a job at full precision."""
 
 
+class TensorStatistics(NamedTuple):
+    """Of a sample of a matrix. Both are 0 for any other tensor."""
+
+    rms: float
+    divisor: float
+    """The largest power of two that divides the values which an earlier job would have trained."""
+
+
 def list_tensor_ranges(block: BlockLayout) -> Iterator[tuple[int, int]]:
     sizes = (math.prod(tensor.shape) for tensor in block.tensors)
     return itertools.pairwise(itertools.accumulate(sizes, initial=0))
 
 
-def _choose_quantum(
-    block: Bits, start: int, stop: int, dtype: BlockDtype, distance: float
-) -> tuple[float, float]:
-    """Return the quantum of the matrix [start, stop) and the width of its dither."""
+def _find_divisor(values: Floats) -> float:
+    """Return the largest power of two that divides all `values`, which are finite and have 16 bits."""
+    fractions, exponents = np.frexp(values[values != 0].astype(np.float64))
+    significands = np.ldexp(fractions, 16).astype(np.int64)
+    return float(np.ldexp(significands & -significands, exponents - 16).min(initial=math.inf))
+
+
+def _estimate_matrix_statistics(block: Bits, start: int, stop: int, dtype: BlockDtype) -> TensorStatistics:
     bits = block[start:stop]
     # Unlike a stride, these indices cannot coincide with a few columns of the matrix.
     indices = np.arange(min(bits.size, _SAMPLE_COUNT)) * (2**31 - 1) % bits.size
-    values = convert_to_float32(bits[np.sort(indices)], dtype).astype(np.float64)
-    rms = math.sqrt(np.square(values).mean())
-    limit = min(_MAX_QUANTUM_PER_WEIGHT_RMS * rms, _MAX_QUANTUM_PER_DISTANCE * distance)
-    min_quantum, max_quantum = _QUANTUM_RANGES[dtype]
-    if not (math.isfinite(rms) and limit >= min_quantum):
-        return 0.0, 0.0
-    quantum = min(math.ldexp(0.5, math.frexp(limit)[1]), max_quantum)
+    values = convert_to_float32(bits[np.sort(indices)], dtype)
+    rms = math.sqrt(np.square(values.astype(np.float64)).mean())
     # Every earlier job has trained the first stripe, and perhaps no other.
     if (first_stripe := get_trained_values(block.size, 1).gather(bits, start)).size:
-        values = convert_to_float32(first_stripe[:_SAMPLE_COUNT], dtype).astype(np.float64)
-    is_on_grid = np.array_equal(values / quantum, np.rint(values / quantum))
-    return quantum, quantum if is_on_grid else 0.0
+        values = convert_to_float32(first_stripe[:_SAMPLE_COUNT], dtype)
+    return TensorStatistics(rms, _find_divisor(values) if np.isfinite(values).all() else 0.0)
+
+
+def estimate_block_statistics(bits: Bits, block: BlockLayout, dtype: BlockDtype) -> list[TensorStatistics]:
+    return [
+        _estimate_matrix_statistics(bits, start, stop, dtype)
+        if len(tensor.shape) > 1 and stop > start
+        else TensorStatistics(0.0, 0.0)
+        for tensor, (start, stop) in zip(block.tensors, list_tensor_ranges(block), strict=True)
+    ]
+
+
+def _choose_quantum(statistics: TensorStatistics, dtype: BlockDtype, distance: float) -> tuple[float, float]:
+    """Return the tensor's quantum and the width of its dither."""
+    limit = min(_MAX_QUANTUM_PER_WEIGHT_RMS * statistics.rms, _MAX_QUANTUM_PER_DISTANCE * distance)
+    min_quantum, max_quantum = _QUANTUM_RANGES[dtype]
+    if not (math.isfinite(statistics.rms) and limit >= min_quantum):
+        return 0.0, 0.0
+    quantum = min(math.ldexp(0.5, math.frexp(limit)[1]), max_quantum)
+    return quantum, quantum if statistics.divisor >= quantum else 0.0
 
 
 def add_grid(job: JobDescriptor, read_block: Callable[[int], Bits]) -> JobDescriptor:
-    """Return `job` with quanta and dithers for the blocks of its version 0, if its spec asks for a grid."""
+    """Like `choose_grid`, for the blocks of the job's version 0."""
+    blocks, dtype = enumerate(job.layout.blocks), job.layout.dtype
+    return choose_grid(job, (estimate_block_statistics(read_block(key), item, dtype) for key, item in blocks))
+
+
+def choose_grid(job: JobDescriptor, statistics: Iterable[Sequence[TensorStatistics]]) -> JobDescriptor:
+    """Return `job` with quanta and dithers, if its spec asks for a grid. `statistics` are by block."""
     if job.spec.revision_precision == "full":
         return job
     update_size = max(job.learning_rate * math.sqrt(job.spec.local_steps), job.spec.update_rms or 0.0)
     distance = update_size * math.sqrt(max(job.spec.rounds / len(job.layout.blocks), _MIN_PASS_COUNT))
-    choices = []
-    for index, block in enumerate(job.layout.blocks):
-        bits = read_block(index)
-        choices.append(
-            [
-                _choose_quantum(bits, start, stop, job.layout.dtype, distance)
-                if len(tensor.shape) > 1 and stop > start
-                else (0.0, 0.0)
-                for tensor, (start, stop) in zip(block.tensors, list_tensor_ranges(block), strict=True)
-            ]
-        )
+    choices = [[_choose_quantum(item, job.layout.dtype, distance) for item in block] for block in statistics]
     quanta = tuple(tuple(quantum for quantum, _ in tensors) for tensors in choices)
     dithers = tuple(tuple(dither for _, dither in tensors) for tensors in choices)
     if not any(map(any, quanta)):
@@ -112,10 +133,8 @@ def _infer_quantum(bits: Bits, dtype: BlockDtype) -> float:
     values = convert_to_float32(magnitudes.astype(np.uint16), dtype)
     if not (values.size and np.isfinite(values).all()):
         return 0.0
-    fractions, exponents = np.frexp(values.astype(np.float64))
-    significands = np.ldexp(fractions, 16).astype(np.int64)
     min_quantum, max_quantum = _QUANTUM_RANGES[dtype]
-    quantum = min(float(np.ldexp(significands & -significands, exponents - 16).min()), max_quantum)
+    quantum = min(_find_divisor(values), max_quantum)
     # The products are exact and fsum rounds once, so every platform gets the same result.
     total = math.fsum(counts[magnitudes] * values.astype(np.float64))
     is_coarse = total <= _MAX_MEAN_GRID_INDICES[dtype] * quantum * bits.size

@@ -96,6 +96,14 @@ class Coordinator:
 
     async def run(self) -> None:
         await self._revocations.store.load_files()
+        operator_api = OperatorApi(
+            self._node,
+            self._blobs,
+            self._space,
+            self._deferred_entries,
+            self._retention,
+            self._terms.require_leader,
+        )
         routes = [
             *self._replication.routes,
             *self._revocations.routes,
@@ -105,14 +113,7 @@ class Coordinator:
             self._stop_holds.route,
             *create_page_routes(self._node.config),
             *OverviewApi(self._node, self._terms.require_leader).routes,
-            *OperatorApi(
-                self._node,
-                self._blobs,
-                self._space,
-                self._deferred_entries,
-                self._retention,
-                self._terms.require_leader,
-            ).routes,
+            *operator_api.routes,
             create_cdn_route(self._terms.require_leader),
             web.post(CHECK_IN_PATH, self._redirect_check_in),
             web.post(REGISTER_PATH, self._register_aggregator, roles=["aggregator"]),
@@ -134,6 +135,7 @@ class Coordinator:
                 self._deferred_entries.run(self._replication.get_leader_url),
                 self._key_holders.run(),
                 self._stop_holds.run(),
+                operator_api.run(),
             )
 
     async def wait_for_stop(self, stop_requested: asyncio.Event) -> None:

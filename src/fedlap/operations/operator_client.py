@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -44,7 +44,7 @@ from fedlap.protocol.funnel import FUNNEL_PATH, Funnel
 from fedlap.protocol.key_holder_messages import ENROLLED_COUNT_PATH, EnrolledCount, PolicyReply
 from fedlap.protocol.periods import Periods
 from fedlap.runtime.leader_finder import LeaderFinder
-from fedlap.runtime.tasks import run_until_first_exit
+from fedlap.runtime.tasks import run_all, run_until_first_exit
 from fedlap.security.machines import get_replace_command
 from fedlap.security.tokens import validate_revocation
 from fedlap.storage.blobs import BlobStore
@@ -97,15 +97,20 @@ class OperatorClient:
                 "POST", url, submission, reply_type, timeout_seconds=_SUBMIT_TIMEOUT_SECONDS
             )
 
+        async def stage_blobs(queue: Iterator[tuple[str, Path]]) -> None:
+            for blob_url, path in queue:
+                await self._stage_blob(blob_url, path)
+                staged_urls.add(blob_url)
+
         async def submit_to(url: str) -> api.JobStatus:
             if submission.model is not None and blob_path is not None:
                 # A job that cannot be accepted is refused before the upload.
                 await post_submission(url + api.SUBMISSION_CHECK_PATH)
+                digests = dict(api.list_blob_sizes(submission.model))
                 # The second pass sends what expired during the first, because another submission was refused.
-                for digest, _ in 2 * list(api.list_blob_sizes(submission.model)):
-                    blob_url = url + api.OPERATOR_BLOB_PATH.format(digest=digest)
-                    await self._stage_blob(blob_url, blob_path(digest))
-                    staged_urls.add(blob_url)
+                for _ in range(2):
+                    queue = ((url + api.OPERATOR_BLOB_PATH.format(digest=x), blob_path(x)) for x in digests)
+                    await run_all(*(stage_blobs(queue) for _ in range(self._uploader.connection_count)))
             return await post_submission(url + api.JOBS_PATH, api.JobStatus)
 
         return await self._run_transfer(

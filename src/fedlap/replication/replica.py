@@ -37,6 +37,8 @@ from fedlap.runtime.tasks import run_all
 PREFETCH_RETENTION_SECONDS = 120.0
 _PREFETCH_ERROR_SECONDS = 5.0
 """Much longer than the interval at which a leader repeats a Prefetch that it still needs."""
+_PREFETCH_DOWNLOAD_COUNT = 2
+"""One uses the link during the other's fsync and first round trip. The other slots are for commits."""
 _RECENT_STALL_COUNT = 8
 _ADMISSION_TIMEOUT_SECONDS = 5.0
 """Longer than the timeout of a heartbeat to the previous process, plus a new connection to a near peer."""
@@ -558,10 +560,15 @@ class Replica:
 
     async def _prefetch_blobs(self, digests: tuple[str, ...], source_id: str) -> None:
         self._keep_prefetched_blobs(digests)
-        # One at a time, so that the blobs of a commit do not queue behind these.
-        for digest in sorted(await self._disk.find_missing_blobs(digests)):
-            await self.fetcher.fetch_blobs([digest], source_id)
-            self._keep_prefetched_blobs(digests)
+        # In the request's order, so that a longer request joins the downloads of its predecessor.
+        queue = filter((await self._disk.find_missing_blobs(digests)).__contains__, digests)
+
+        async def fetch_queued_blobs() -> None:
+            for digest in queue:
+                await self.fetcher.fetch_blobs([digest], source_id)
+                self._keep_prefetched_blobs(digests)
+
+        await run_all(*(fetch_queued_blobs() for _ in range(_PREFETCH_DOWNLOAD_COUNT)))
 
     def _keep_prefetched_blobs(self, digests: Collection[str]) -> None:
         now = asyncio.get_running_loop().time()

@@ -121,6 +121,13 @@ class DiskSpace:
 
         await self._reclaim_space(query_space, state, estimate_working_bytes(job, {}))
 
+    async def require_free_space(
+        self, state: ServiceState, blob_sizes: dict[str, int], working_bytes: int
+    ) -> None:
+        """Like `require_cluster_space`, but reclaim no space."""
+        replies = await self._query_coordinators(SpaceRequest(blob_sizes))
+        await self._require_space(replies, state, working_bytes)
+
     async def update_lease_reserve(self, state: ServiceState) -> None:
         """Call this for each record, so that a lease ends before a commit of `state` lacks space."""
         if self._leases.has_leases:

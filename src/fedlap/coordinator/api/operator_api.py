@@ -12,6 +12,7 @@ from fedlap.coordinator.api.budgets import fetch_budgets
 from fedlap.coordinator.api.commands import apply_command
 from fedlap.coordinator.api.deferred_entries import DeferredEntries
 from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.incoming_models import IncomingModels
 from fedlap.coordinator.api.planning_inputs import (
     explain_lost_budget,
     fetch_eligible_clients,
@@ -68,7 +69,8 @@ class OperatorApi:
         self._aggregator_peers = node.config.aggregators
         self._signer = ExportSigner(node.credentials.manifest_key, space, deferred_entries)
         self._space = space
-        self._staging = BlobStaging(blobs, self._space)
+        self._models = IncomingModels(blobs, space, require_leader)
+        self._staging = BlobStaging(blobs, space, self._models.record_staged_blob)
         self.routes = [
             web.get(api.JOBS_PATH, self._list_jobs, roles=USER_ROLES),
             web.get(api.JOB_PATH, self._get_job, roles=USER_ROLES),
@@ -92,6 +94,9 @@ class OperatorApi:
             web.post(api.DRAIN_PATH, self._drain_aggregator, roles=["operator"]),
         ]
 
+    async def run(self) -> None:
+        await self._models.run(lambda: self._staging.is_receiving)
+
     async def _confirm_leader(self) -> Leader:
         """Precedes every answer, refusals and repeated commands included: a deposed leader's state is old."""
         leader = self._require_leader()
@@ -103,7 +108,9 @@ class OperatorApi:
         message = await _read_submission(request, leader)
         if message.model is not None and get_identity(request).role not in _JOB_ROLES:
             raise ForbiddenError("only a submitter or an operator can check the submission of a model")
-        job = await Submission(message, leader, self._space).check_job(self._retention)
+        job = await Submission(message, leader, self._space, self._models).check_job(self._retention)
+        if job and message.model:
+            self._models.expect_model(job.planned_descriptor, message.model)
         return create_response(
             api.SubmissionCheck(job.planned_descriptor if job and not message.model else None)
         )
@@ -112,8 +119,10 @@ class OperatorApi:
         leader = await self._confirm_leader()
         message = await _read_submission(request, leader)
         actor = _get_actor(request)
+        if message.model is not None:
+            self._models.forget_model(message.model)
         with self._release_blobs_on_refusal(message, actor.subject):
-            submission = Submission(message, leader, self._space)
+            submission = Submission(message, leader, self._space, self._models)
             await submission.submit_job(self._staging, actor, self._retention)
         return create_response(leader.describe_job(leader.store.state.get_job(message.job_id)))
 

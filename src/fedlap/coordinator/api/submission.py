@@ -7,14 +7,14 @@ import time
 from dataclasses import dataclass
 from importlib import metadata
 
-import numpy as np
 from msgspec.structs import replace
 
 from fedlap.aggregation.fleet.eligible_clients import require_eligible_clients
 from fedlap.aggregation.privacy.bounds import compute_cost_limits
 from fedlap.aggregation.sizing.planning import describe_privacy
-from fedlap.codec.grid import add_grid
+from fedlap.codec.grid import choose_grid
 from fedlap.coordinator.api.disk_space import DiskSpace
+from fedlap.coordinator.api.incoming_models import IncomingModels
 from fedlap.coordinator.api.planning_inputs import (
     Admission,
     fetch_eligible_clients,
@@ -44,6 +44,7 @@ from fedlap.protocol.log import BlobLog
 from fedlap.protocol.manifest import Manifest, ManifestChain
 from fedlap.protocol.operator_messages import ImportedModel, JobSubmission, VersionReference, list_blob_sizes
 from fedlap.replication.storage.pin_scope import hold_pins
+from fedlap.runtime.tasks import run_all
 
 
 @dataclass(frozen=True)
@@ -92,7 +93,9 @@ def derive_job_id(store: StateStore, idempotency_key: str) -> str:
 class Submission:
     """One request. It has no effect if it is refused, or if it repeats the submission of an existing job."""
 
-    def __init__(self, message: JobSubmission, leader: Leader, space: DiskSpace) -> None:
+    def __init__(
+        self, message: JobSubmission, leader: Leader, space: DiskSpace, models: IncomingModels
+    ) -> None:
         if message.spec.kind == "evaluation":
             if message.model or message.origin or not (message.spec.baseline and message.spec.candidate):
                 raise InvalidInputError("an evaluation needs baseline and candidate, and no model or origin")
@@ -107,6 +110,7 @@ class Submission:
         self._store = leader.store
         self._blobs = leader.blobs
         self._space = space
+        self._models = models
 
     async def check_job(self, retention: Retention) -> _CheckedJob | None:
         """Make every check that needs no staged blob. Return None if the job exists."""
@@ -174,24 +178,29 @@ class Submission:
         async def require_space() -> None:
             await self._space.require_cluster_space(self._store.state, job.planned_descriptor, digests)
 
+        async def replicate_model() -> None:
+            async with self._space.replication_lock:
+                # A majority has stored the blobs of the current record.
+                if not all(map(self._blobs.is_live, digests)):
+                    await require_space()
+                    await self._store.prefetch_blobs(digests)
+
         with staging.hold_blobs(actor.subject, digests):
             await retention.free_space(self._store, actor, self._message.spec.kind, require_space)
             await self._store_model(job)
-            # The grid never changes, so it is computed from bytes that are hashed after their read.
-            descriptor = await asyncio.to_thread(
-                add_grid,
-                job.descriptor,
-                lambda block: np.frombuffer(
-                    self._blobs.store.read_blob(job.model.block_digests[block]), np.uint16
-                ),
-            )
-            async with self._space.replication_lock:
-                await require_space()
-                await self._store.prefetch_blobs(digests)
+            descriptor, _ = await run_all(self._add_grid(job), replicate_model())
             # A caller that disconnects must not leave a key without its job.
             task = asyncio.create_task(self._record_job(descriptor, job.model, actor, retention))
             task.add_done_callback(lambda _: task.cancelled() or task.exception())
             await asyncio.shield(task)
+
+    async def _add_grid(self, job: _CheckedJob) -> JobDescriptor:
+        blocks = (
+            () if job.descriptor.spec.revision_precision == "full" else range(len(job.model.block_digests))
+        )
+        return choose_grid(
+            job.descriptor, [await self._models.estimate_statistics(job.model, x) for x in blocks]
+        )
 
     async def _is_repeated(self) -> bool:
         """Raise ConflictError if another job has the id, or if the queue is full."""
@@ -245,7 +254,7 @@ class Submission:
             await blobs.write_blob(job.added_table, STAGING_PIN_SECONDS)
         for chain, version in job.sources:
             for block, digest in enumerate(chain.manifests[version].blocks):
-                if not await asyncio.to_thread(blobs.store.verify_blob, digest):
+                if not await asyncio.to_thread(blobs.store.verify_if_changed, digest):
                     for source in find_delta_chain(chain, block, version).list_digests():
                         await blobs.ensure_blob(source)
                     bits = await asyncio.to_thread(
@@ -255,7 +264,8 @@ class Submission:
         for digest, size_bytes in list_blob_sizes(job.model):
             if blobs.store.get_path(digest).exists() or blobs.is_live(digest):
                 try:
-                    await blobs.ensure_blob(digest)
+                    if not await asyncio.to_thread(blobs.store.verify_if_changed, digest):
+                        await blobs.ensure_blob(digest)
                 except NotFoundError as error:
                     if job.sources:
                         raise

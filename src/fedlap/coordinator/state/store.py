@@ -24,7 +24,7 @@ from fedlap.security.roles import USER_ROLES, Role
 from fedlap.security.tokens import Identity, RejectedTokenError
 
 # A smaller blob is replicated in about the time of the round trip that its prefetch would add.
-_MIN_PREFETCH_BYTES = 4 * 2**20
+MIN_PREFETCH_BYTES = 4 * 2**20
 
 logger = logging.getLogger(__name__)
 
@@ -86,7 +86,7 @@ class StateStore:
         if len(self.state.list_running_ids()) > 1:
             get_path = self._blobs.store.get_path
             large_digests = await asyncio.to_thread(
-                lambda: [item for item in digests if get_path(item).stat().st_size >= _MIN_PREFETCH_BYTES]
+                lambda: [item for item in digests if get_path(item).stat().st_size >= MIN_PREFETCH_BYTES]
             )
             if large_digests:
                 await self.prefetch_blobs(large_digests)

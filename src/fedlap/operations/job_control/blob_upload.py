@@ -8,6 +8,8 @@ import aiohttp
 from fedlap.protocol import operator_messages as api
 from fedlap.transport.http_client import HttpClient, read_reply
 
+_CONNECTION_COUNT = 4
+"""Linux lets one connection have at most 4 MiB in flight, which is 35 MB/s at 120 ms."""
 _FIRST_SEGMENT_SIZE_BYTES = 64 * 2**10
 _MAX_REPLY_SIZE_BYTES = 1024
 
@@ -21,6 +23,11 @@ class BlobUploader:
         self._http = http
         self._offsets: dict[str, int] = {}
         """By the URL of each upload that has begun and not ended, the bytes that the leader has confirmed."""
+
+    @property
+    def connection_count(self) -> int:
+        """For concurrent uploads. After an interruption it is 1, because the link may be slow."""
+        return 1 if self._offsets else _CONNECTION_COUNT
 
     def count_staged_bytes(self) -> int:
         return sum(self._offsets.values())

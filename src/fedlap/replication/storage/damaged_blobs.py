@@ -12,6 +12,8 @@ from fedlap.storage.durable import sync_files
 
 _RETRY_PAUSE_RATIO = 9
 """The pause after a failed read is this multiple of its duration, because a bad sector is slow."""
+_MIN_REMEMBERED_BYTES = 2**20
+"""A smaller blob is hashed within a millisecond, and a replica may hold a million of them."""
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,8 @@ class ReplicaBlobStore(OwnedBlobStore):
         super().__init__(directory)
         self.damaged_count = 0
         self._damages: dict[str, _Damage] = {}
+        self._intact_fingerprints: dict[str, Fingerprint] = {}
+        """Of the large files that have passed their latest verification."""
         # Release 0.4.0 renamed a damaged file.
         for path in sorted(directory.glob(".corrupt-*" + "[0-9a-f]" * 64), key=lambda path: len(path.name)):
             with suppress(OSError):
@@ -54,6 +58,18 @@ class ReplicaBlobStore(OwnedBlobStore):
         damage = self._damages.get(digest)
         return self.has_blob(digest) if damage is None else damage.mismatch_fingerprint is None
 
+    def delete_blob(self, digest: str) -> None:
+        super().delete_blob(digest)
+        self._intact_fingerprints.pop(digest, None)
+
+    def verify_if_changed(self, digest: str) -> bool:
+        """Like `verify_blob`, but accept a large file that is unchanged since this process hashed it."""
+        fingerprint = self.read_fingerprint(digest)
+        if fingerprint is None or fingerprint[1] < _MIN_REMEMBERED_BYTES or self.is_damaged(digest):
+            return self.verify_blob(digest)
+        hashed_fingerprints = self.write_fingerprints.get(digest), self._intact_fingerprints.get(digest)
+        return fingerprint in hashed_fingerprints or self.verify_blob(digest)
+
     def verify_blob(self, digest: str) -> bool:
         """After a failure, the blob counts as missing until it is written again or passes."""
         while True:
@@ -73,6 +89,8 @@ class ReplicaBlobStore(OwnedBlobStore):
             if damage is None:
                 if self._damages.pop(digest, None) and is_intact:
                     self._restore_name(digest)
+                if is_intact and fingerprint and fingerprint[1] >= _MIN_REMEMBERED_BYTES:
+                    self._intact_fingerprints[digest] = fingerprint
                 return is_intact
             if fingerprint == self.read_fingerprint(digest):
                 if digest not in self._damages:
