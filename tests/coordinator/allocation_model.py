@@ -99,6 +99,9 @@ class ModelJob:
     def list_client_ids(self):
         return [client.client_id for client in self.list_held_clients()]
 
+    def select_invited_ids(self, client_ids):
+        return self.invitations.select_invited_ids(client_ids)
+
     def is_full(self, check_in):
         return self.invitations.is_full(check_in, self.fleet.now)
 

@@ -54,6 +54,8 @@ class JobSupervisor:
         self._failures: dict[str, JobFailure] = {}
         self._interruptions: dict[str, Exception] = {}
         self._changed = ChangeSignal()
+        self._creation_lock = asyncio.Lock()
+        """A new leader creates each job's runner in a loop iteration of its own."""
 
     def list_active_runners(self) -> list[JobRunner]:
         return [runner for runner in self.runners.values() if runner.is_running]
@@ -120,6 +122,8 @@ class JobSupervisor:
         chain = None
         try:
             chain = await self._blobs.load_followed_chain(self._store.state.get_job(job_id))
+            async with self._creation_lock:
+                await asyncio.sleep(0)
             runner = self.runners[job_id] = self._create_runner(chain)
             self._interruptions.pop(job_id, None)
             if runner.is_running:
@@ -173,7 +177,7 @@ class _ContainedJob:
         self._runner = runner
         self._supervisor = supervisor
         invitations = runner.scheduler.invitations
-        self.has_client = invitations.has_client
+        self.has_client, self.select_invited_ids = invitations.has_client, invitations.select_invited_ids
         self.find_load_progress_time = invitations.find_load_progress_time
 
     @property

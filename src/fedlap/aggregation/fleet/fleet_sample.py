@@ -267,6 +267,8 @@ class FleetSample:
 
     def _limit_jobs(self, max_count: int, max_time: float = math.inf) -> None:
         """Of the jobs without a report since `max_time`, keep those with the latest reports."""
+        if len(self.measured) <= max_count:
+            return
         report_times = {
             job_id: max((item.seen_at for item in sample.values.values()), default=-math.inf)
             for job_id, sample in self.measured.items()

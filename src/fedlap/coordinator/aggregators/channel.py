@@ -43,6 +43,8 @@ from fedlap.runtime.retry import AdaptiveTimeout
 _MIN_TIMEOUT_SECONDS = 2.0
 # The event loop runs between slices of a batch, each with at most this many reports per job.
 _SLICE_REPORT_COUNT = 128
+# About 60 reports. A smaller reply does not queue behind the larger ones.
+_LARGE_REPLY_BYTES = 2**15
 
 
 @dataclasses.dataclass
@@ -192,7 +194,7 @@ class AggregatorChannels:
             else None,
         )
         duration_seconds = time.monotonic() - start_time
-        async with self._reply_lock:
+        async with self._reply_lock if len(body) > _LARGE_REPLY_BYTES else contextlib.nullcontext():
             await asyncio.sleep(0)
             reply, known = decode_message(bytes(body), ExchangeReply), pool.connected.get(address.node_id)
             if known is not None and known.address.incarnation != reply.status.incarnation:

@@ -37,8 +37,10 @@ class ClientAllocator:
 
     def withdraw_shared_members(self, job_id: str, member_ids: Set[str]) -> None:
         """Members may have joined other jobs during a pause, or while their cohort was being recorded."""
-        others = self._list_other_shares(job_id)
-        for client_id in sorted(key for key in member_ids if any(item.holds_client(key) for item in others)):
+        shared_ids = set[str]()
+        for other in self._list_other_shares(job_id):
+            shared_ids.update(other.job.member_ids & member_ids, other.job.select_invited_ids(member_ids))
+        for client_id in sorted(shared_ids):
             self._shares[job_id].job.withdraw_client(client_id)
 
     def find_job_id(self, client_id: str) -> str | None:

@@ -55,6 +55,8 @@ class AllocatedJob(Protocol):
     def has_client(self, client_id: str) -> bool:
         """Return whether the client is invited."""
 
+    def select_invited_ids(self, client_ids: Set[str]) -> list[str]: ...
+
     def list_held_clients(self) -> list[HeldClient]:
         """Return the invited clients that check in. Those that the job needs least are last."""
 

@@ -193,6 +193,9 @@ class Invitations:
     def has_client(self, client_id: str) -> bool:
         return client_id in self.clients
 
+    def select_invited_ids(self, client_ids: Set[str]) -> list[str]:
+        return self.clients.list_ids(self.clients.find_rows(client_ids)) if self.clients else []
+
     def list_held_clients(self) -> list[HeldClient]:
         """Return the present clients: the members before the others, and then by their contributions."""
         clients, first_round = self.clients, self.latest_version + 1
@@ -215,9 +218,9 @@ class Invitations:
         times = np.maximum(clients.invited_at[rows], clients.load_progress_at[rows])
         return float(times.max(where=clients.invited_at[rows] < invited_before, initial=-math.inf))
 
-    def list_unassigned_ids(self) -> set[str]:
+    def list_unassigned_ids(self) -> Set[str]:
         rows = self.clients.list_rows()
-        return set(self.clients.list_ids(rows[self.clients.member_bits[rows] == 0]))
+        return create_id_set(self.clients.list_ids(rows[self.clients.member_bits[rows] == 0]))
 
     def describe_readiness(self) -> str:
         parts = [
