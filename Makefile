@@ -6,9 +6,10 @@ BIN := $(VENV)/bin
 BUILD_PACKAGES := python3-venv g++
 DEMO_PACKAGES := $(BUILD_PACKAGES) iproute2 nftables
 # The native client's libraries that are not headers or sources alone. Its aarch64 builds need their arm64 packages.
-SDK_BINARY_PACKAGES := android-libboringssl android-libboringssl-dev libutf8proc-dev
+SDK_BINARY_PACKAGES := android-libboringssl android-libboringssl-dev libutf8proc-dev zlib1g
 SDK_TEST_PACKAGES := $(BUILD_PACKAGES) $(SDK_BINARY_PACKAGES) cmake ninja-build clang-19 libclang-rt-19-dev \
-	g++-aarch64-linux-gnu qemu-user doctest-dev nlohmann-json3-dev librust-blake3-dev
+	g++-aarch64-linux-gnu qemu-user doctest-dev nlohmann-json3-dev librust-blake3-dev zlib1g-dev \
+	default-jdk-headless kotlin libokhttp-java libandroid-json-java
 # Some builds of Node.js include npm, and conflict with its package.
 TEST_PACKAGES := $(DEMO_PACKAGES) $(SDK_TEST_PACKAGES) nginx-light nodejs chromium libnss3-tools $(if $(shell command -v npm),,npm)
 PACKAGES := $(DEMO_PACKAGES)
@@ -22,9 +23,12 @@ SDK_SOURCES := $(shell find sdk -name '*.cpp' -o -name '*.h')
 SDK_BUILD := build/sdk
 SDK_PRESETS := gcc clang-sanitised gcc-aarch64 clang-aarch64
 SDK_FIXTURES := $(basename $(notdir $(wildcard tests/sdk/fixtures/*.py)))
+KOTLIN_SOURCES := $(wildcard sdk/kotlin/library/*.kt sdk/kotlin/command/*.kt)
+KOTLIN_CLASS_PATH := /usr/share/java/okhttp.jar:/usr/share/java/okio.jar:/usr/share/java/com.android.json.jar
+JVM_PACKAGE = $(shell dpkg-query --show --showformat='$${Depends}' default-jre-headless | grep -o 'openjdk-[0-9]*-jre-headless')
 CORE_COUNT := $(shell nproc)
 
-.PHONY: demo test test-sdk lint install
+.PHONY: demo test test-sdk unpack-sdk-packages lint install
 
 demo: install
 	$(BIN)/fedlap demo
@@ -37,14 +41,20 @@ test:
 
 test-sdk:
 	@$(MAKE) --no-print-directory install PACKAGES="$(SDK_TEST_PACKAGES)"
-	scripts/unpack-arm64-packages $(SDK_BUILD)/arm64 $(SDK_BINARY_PACKAGES)
 	@$(MAKE) --no-print-directory --jobs --output-sync $(SDK_PRESETS:%=test-sdk-%)
 
-test-sdk-%: build-sdk-% $(SDK_FIXTURES:%=write-sdk-fixtures-%)
+test-sdk-%: build-sdk-% $(SDK_BUILD)/fedlap.jar $(SDK_FIXTURES:%=write-sdk-fixtures-%)
 	ctest --test-dir $(SDK_BUILD)/$* --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 900
 
+$(SDK_BUILD)/fedlap.jar: $(KOTLIN_SOURCES)
+	kotlinc -Werror -jvm-target 1.8 -include-runtime -classpath $(KOTLIN_CLASS_PATH) -d $@ $^
+
+unpack-sdk-packages:
+	scripts/unpack-arm64-packages $(SDK_BUILD)/arm64 $(SDK_BINARY_PACKAGES) $(JVM_PACKAGE)
+
+build-sdk-gcc-aarch64 build-sdk-clang-aarch64: unpack-sdk-packages
 build-sdk-%:
-	cmake -S sdk --preset $* >/dev/null
+	cmake -S sdk --preset $* --no-warn-unused-cli >/dev/null
 	cmake --build $(SDK_BUILD)/$* --parallel $(CORE_COUNT) -- --quiet
 
 write-sdk-fixtures-%:

@@ -3,6 +3,7 @@ cmake_minimum_required(VERSION 3.22)
 project(fedlap_sdk LANGUAGES C CXX)
 
 option(FEDLAP_SDK_TESTS "Build the test programs" OFF)
+option(FEDLAP_SDK_JNI "Build fedlap_jni, which the Kotlin library loads" ${FEDLAP_SDK_TESTS})
 option(FEDLAP_SDK_SANITISE "Use the address and undefined-behaviour sanitisers" OFF)
 option(FEDLAP_SDK_WARNINGS_AS_ERRORS "Fail on a compiler warning" ${PROJECT_IS_TOP_LEVEL})
 
@@ -40,6 +41,16 @@ include(cmake/dependencies.cmake)
 add_library(fedlap_client SHARED $<TARGET_OBJECTS:fedlap_core>)
 target_link_libraries(fedlap_client PRIVATE fedlap_core)
 target_include_directories(fedlap_client PUBLIC include)
+
+# The same with the functions of the Kotlin library. Android's NDK has jni.h itself.
+if(FEDLAP_SDK_JNI)
+  add_library(fedlap_jni SHARED kotlin/jni/bridge.cpp)
+  target_link_libraries(fedlap_jni PRIVATE fedlap_core)
+  if(NOT ANDROID)
+    find_path(JNI_INCLUDE_DIRECTORY jni.h PATHS /usr/lib/jvm/default-java/include REQUIRED)
+    target_include_directories(fedlap_jni SYSTEM PRIVATE ${JNI_INCLUDE_DIRECTORY} ${JNI_INCLUDE_DIRECTORY}/linux)
+  endif()
+endif()
 
 if(FEDLAP_SDK_TESTS)
   enable_testing()

@@ -36,4 +36,7 @@ if(NOT TARGET utf8proc)
   set_target_properties(utf8proc PROPERTIES IMPORTED_LOCATION ${UTF8PROC_LIBRARY})
 endif()
 
-target_link_libraries(fedlap_core PUBLIC crypto PRIVATE fedlap_blake3 utf8proc)
+# zlib decompresses deltas. Android and iOS have it.
+find_library(ZLIB_LIBRARY NAMES z libz.so.1 REQUIRED)
+
+target_link_libraries(fedlap_core PUBLIC crypto PRIVATE fedlap_blake3 utf8proc ${ZLIB_LIBRARY})

@@ -32,3 +32,19 @@ if(CMAKE_CROSSCOMPILING_EMULATOR)
 else()
   add_test(NAME engine COMMAND engine_tests ${golden_file})
 endif()
+
+if(NOT CMAKE_CROSSCOMPILING AND NOT FEDLAP_SDK_SANITISE)
+  foreach(benchmark encoder train_round)
+    add_executable(${benchmark} ../benchmarks/${benchmark}.cpp)
+    target_link_libraries(${benchmark} PRIVATE fedlap_core)
+  endforeach()
+endif()
+
+# The Kotlin command applies a delta through JNI, on this build's architecture. tests/sdk runs it in a job.
+if(NOT FEDLAP_SDK_SANITISE)
+  cmake_path(GET CMAKE_BINARY_DIR FILENAME preset)
+  set(delta ${fixture_directory}/delta)
+  add_test(NAME kotlin COMMAND sh -c "rm -f model.gguf && ${PROJECT_SOURCE_DIR}/kotlin/run-command ${preset} apply \
+    ${delta}/base.gguf ${delta}/valid.delta model.gguf ${delta}/authorities.pem && cmp model.gguf ${delta}/model.gguf")
+  set_tests_properties(kotlin PROPERTIES FAIL_REGULAR_EXPRESSION "WARNING")
+endif()

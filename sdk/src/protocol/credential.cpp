@@ -1,23 +1,16 @@
 #include "protocol/credential.h"
 
-#include <openssl/base64.h>
-
 #include <algorithm>
+
+#include "common/base64.h"
 
 namespace fedlap::sdk {
 
 JsonView parse_claims(std::string_view token) {
   check_input(std::count(token.begin(), token.end(), '.') == 2, "a token or credential is not a JWT");
-  std::string text(token.begin() + token.find('.') + 1, token.begin() + token.rfind('.'));
-  std::replace(text.begin(), text.end(), '-', '+');
-  std::replace(text.begin(), text.end(), '_', '/');
-  text.append(-text.size() % 4, '=');
-  Bytes claims(text.size());
-  size_t size_bytes;
-  check_input(
-      EVP_DecodeBase64(claims.data(), &size_bytes, claims.size(), view_bytes(text).data(), text.size()),
-      "the claims of a token or credential are not base64url");
-  return JsonView::parse_text(view_text({claims.data(), size_bytes}), "claims");
+  const std::string_view claims = token.substr(0, token.rfind('.')).substr(token.find('.') + 1);
+  return JsonView::parse_text(view_text(decode_base64(claims, "the claims part of a token or credential")),
+                              "claims");
 }
 
 int choose_evaluation_set(std::string_view credential, const Digest& descriptor_digest, int set_count) {
