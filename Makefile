@@ -47,6 +47,7 @@ test-sdk-%: build-sdk-% $(SDK_BUILD)/fedlap.jar $(SDK_FIXTURES:%=write-sdk-fixtu
 	ctest --test-dir $(SDK_BUILD)/$* --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 900
 
 $(SDK_BUILD)/fedlap.jar: $(KOTLIN_SOURCES)
+	@mkdir -p $(@D)
 	kotlinc -Werror -jvm-target 1.8 -include-runtime -classpath $(KOTLIN_CLASS_PATH) -d $@ $^
 
 unpack-sdk-packages:
