@@ -10,9 +10,14 @@ constexpr uint64_t kMinRateSampleBytes = 16384;
 
 }  // namespace
 
-Download::Download(Context& context, std::string path, uint64_t max_size_bytes, bool is_size_exact, std::function<void(const std::string&)> verify)
-    : context_(context), path_(std::move(path)), file_name_(format_download_name(path_)), max_size_bytes_(max_size_bytes),
-      is_size_exact_(is_size_exact), verify_(std::move(verify)) {}
+Download::Download(Context& context, std::string path, uint64_t max_size_bytes, bool is_size_exact,
+                   std::function<void(const std::string&)> verify)
+    : context_(context),
+      path_(std::move(path)),
+      file_name_(format_download_name(path_)),
+      max_size_bytes_(max_size_bytes),
+      is_size_exact_(is_size_exact),
+      verify_(std::move(verify)) {}
 
 bool Download::advance() {
   if (has_finished(verification_)) {
@@ -29,7 +34,8 @@ bool Download::advance() {
       record_failure();
     }
   }
-  if (const std::optional<Response> response = call_ ? call_->poll_response() : std::nullopt) handle_response(*response);
+  if (const std::optional<Response> response = call_ ? call_->poll_response() : std::nullopt)
+    handle_response(*response);
   if (!call_ && !verification_.valid() && context_.environment.is_due(retry_time_)) start_request();
   return false;
 }
@@ -40,10 +46,12 @@ void Download::start_request() {
   request.method = "GET";
   start_offset_ = count_received_bytes();
   if (start_offset_) request.headers = "Range: bytes=" + std::to_string(start_offset_) + "-\n";
-  request.write_download = [&directory = context_.directory, name = file_name_, max_size_bytes = max_size_bytes_,
-                            size_bytes = start_offset_, is_first = true](int status, ByteView bytes) mutable {
+  request.write_download = [&directory = context_.directory, name = file_name_,
+                            max_size_bytes = max_size_bytes_, size_bytes = start_offset_,
+                            is_first = true](int status, ByteView bytes) mutable {
     if (std::exchange(is_first, false) && status == 200) directory.remove_file(name), size_bytes = 0;
-    check_input((size_bytes += bytes.size()) <= max_size_bytes, "the download exceeds ", max_size_bytes, " bytes");
+    check_input((size_bytes += bytes.size()) <= max_size_bytes, "the download exceeds ", max_size_bytes,
+                " bytes");
     directory.append_file(name, bytes);
   };
   // A cache gets one attempt.
@@ -72,7 +80,8 @@ void Download::handle_response(const Response& response) {
   call_.reset();
   if (response.storage_error) throw *response.storage_error;
   const uint64_t size_bytes = count_received_bytes();
-  if (size_bytes >= start_offset_ + kMinRateSampleBytes) context_.download_rate.add_sample(size_bytes - start_offset_, duration_seconds);
+  if (size_bytes >= start_offset_ + kMinRateSampleBytes)
+    context_.download_rate.add_sample(size_bytes - start_offset_, duration_seconds);
   // After status 416 the file may be complete.
   const bool has_ended = response.status == 200 || response.status == 206 || response.status == 416;
   if (has_ended && (!is_size_exact_ || size_bytes == max_size_bytes_ || response.status == 416)) {
@@ -96,10 +105,12 @@ void verify_file_digest(const std::string& path, const Digest& digest) {
   for (ssize_t size_bytes; (size_bytes = read(file.get_descriptor(), buffer.data(), buffer.size())) > 0;) {
     hash.add_bytes({buffer.data(), size_t(size_bytes)});
   }
-  if (encode_hex(hash.finish_hash()) != digest) throw_error(ErrorCode::kIntegrity, "a file differs from its digest ", digest);
+  if (encode_hex(hash.finish_hash()) != digest)
+    throw_error(ErrorCode::kIntegrity, "a file differs from its digest ", digest);
 }
 
-std::unique_ptr<Download> create_blob_download(Context& context, const Digest& digest, uint64_t max_size_bytes, bool is_size_exact) {
+std::unique_ptr<Download> create_blob_download(Context& context, const Digest& digest,
+                                               uint64_t max_size_bytes, bool is_size_exact) {
   return std::make_unique<Download>(context, "/v1/blobs/" + digest, max_size_bytes, is_size_exact,
                                     [&directory = context.directory, digest](const std::string& name) {
                                       verify_file_digest(directory.get_path(name), digest);

@@ -1,4 +1,5 @@
-// Downloads one immutable file, and resumes it after a failure or a restart. See docs/protocol.md, "Downloads".
+// Downloads one immutable file, and resumes it after a failure or a restart. See docs/protocol.md,
+// "Downloads".
 #pragma once
 
 #include "client/context.h"
@@ -11,11 +12,13 @@ inline std::string format_download_name(const std::string& path) {
 
 class Download {
  public:
-  // `verify` gets the name of the complete file, on the file worker. It moves or consumes the file, and throws
-  // kIntegrity or kInvalidInput for wrong bytes. max_size_bytes is exact if is_size_exact.
-  Download(Context& context, std::string path, uint64_t max_size_bytes, bool is_size_exact, std::function<void(const std::string&)> verify);
+  // `verify` gets the name of the complete file, on the file worker. It moves or consumes the file, and
+  // throws kIntegrity or kInvalidInput for wrong bytes. max_size_bytes is exact if is_size_exact.
+  Download(Context& context, std::string path, uint64_t max_size_bytes, bool is_size_exact,
+           std::function<void(const std::string&)> verify);
 
-  // Returns whether the file is verified. It throws after a storage error, and if several servers send wrong bytes.
+  // Returns whether the file is verified. It throws after a storage error, and if several servers send wrong
+  // bytes.
   bool advance();
 
   const std::string& get_file_name() const { return file_name_; }
@@ -42,6 +45,7 @@ class Download {
 void verify_file_digest(const std::string& path, const Digest& digest);
 
 // Returns the download of /v1/blobs/DIGEST into the file of format_blob_name.
-std::unique_ptr<Download> create_blob_download(Context& context, const Digest& digest, uint64_t max_size_bytes, bool is_size_exact);
+std::unique_ptr<Download> create_blob_download(Context& context, const Digest& digest,
+                                               uint64_t max_size_bytes, bool is_size_exact);
 
 }  // namespace fedlap::sdk

@@ -1,7 +1,8 @@
 // What the state machine gets from outside: clocks, a network, threads and a learner. Tests replace them.
 //
 // The machine's parts have an `advance` method, which never waits. It starts whatever can start, and polls
-// what runs. The caller repeats it at the time that take_wake_time returns, and whenever an exchange or a task ends.
+// what runs. The caller repeats it at the time that take_wake_time returns, and whenever an exchange or a
+// task ends.
 #pragma once
 
 #include <future>
@@ -49,11 +50,16 @@ class Environment {
   // It has no effect if the host has ended the exchange.
   virtual void cancel_exchange(const Exchange& exchange) = 0;
   virtual std::unique_ptr<Worker> create_worker() = 0;
-  virtual std::shared_ptr<Learner> create_learner(std::shared_ptr<const JobDescriptor> job, const LearnerFiles& files) = 0;
+  virtual std::shared_ptr<Learner> create_learner(std::shared_ptr<const JobDescriptor> job,
+                                                  const LearnerFiles& files) = 0;
   virtual void send_event(const std::string& json) = 0;
 
-  void report_event(const char* type, JsonObject fields = {}) { send_event(fields.add_member("type", type).get_text()); }
-  void report_warning(const std::string& message) { report_event("warning", JsonObject().add_member("message", message)); }
+  void report_event(const char* type, JsonObject fields = {}) {
+    send_event(fields.add_member("type", type).get_text());
+  }
+  void report_warning(const std::string& message) {
+    report_event("warning", JsonObject().add_member("message", message));
+  }
 
   // Returns whether `time` has come, and otherwise asks for an `advance` then.
   bool is_due(double time) {
@@ -100,7 +106,8 @@ class Call {
   std::optional<Response> poll_response() {
     const uint64_t moved_bytes = exchange_->count_moved_bytes();
     if (std::exchange(moved_bytes_, moved_bytes) != moved_bytes) progress_time_ = environment_.get_time();
-    if (environment_.is_due(progress_time_ + (exchange_->is_body_read() ? answer_seconds_ : stall_seconds_))) {
+    if (environment_.is_due(progress_time_ +
+                            (exchange_->is_body_read() ? answer_seconds_ : stall_seconds_))) {
       exchange_->end_exchange(0, "the request has timed out");
     }
     std::optional<Response> response = exchange_->get_response();

@@ -64,7 +64,8 @@ class HostEnvironment::ThreadWorker : public Worker {
   const std::shared_ptr<Queue> queue_ = std::make_shared<Queue>();
 };
 
-HostEnvironment::HostEnvironment(const fedlap_host& host, Directory& directory) : host_(host), directory_(directory) {
+HostEnvironment::HostEnvironment(const fedlap_host& host, Directory& directory)
+    : host_(host), directory_(directory) {
   generator.seed(ByteReader(draw_seed()).read_value<uint32_t>());
 }
 
@@ -89,9 +90,10 @@ double HostEnvironment::get_unix_time() {
 std::string HostEnvironment::request_attestation(const std::string& statement) {
   const Digest digest = compute_digest(view_bytes(statement));
   // An issuer takes at most 32 KiB, so one call suffices.
-  const std::optional<std::string> attestation = read_text(1 << 16, [&](char* buffer, int64_t capacity_bytes) {
-    return host_.attest_device(host_.context, statement.c_str(), digest.c_str(), buffer, capacity_bytes);
-  });
+  const std::optional<std::string> attestation =
+      read_text(1 << 16, [&](char* buffer, int64_t capacity_bytes) {
+        return host_.attest_device(host_.context, statement.c_str(), digest.c_str(), buffer, capacity_bytes);
+      });
   check_input(attestation.has_value(), "the host has not attested the device");
   return *attestation;
 }
@@ -103,13 +105,21 @@ size_t HostEnvironment::count_chats() {
 }
 
 std::optional<std::string> HostEnvironment::read_chat(size_t index) {
-  return read_text(1 << 14, [&](char* buffer, int64_t capacity_bytes) { return host_.read_chat(host_.context, index, buffer, capacity_bytes); });
+  return read_text(1 << 14, [&](char* buffer, int64_t capacity_bytes) {
+    return host_.read_chat(host_.context, index, buffer, capacity_bytes);
+  });
 }
 
 void HostEnvironment::start_exchange(std::shared_ptr<Exchange> exchange) {
   const Request& request = exchange->get_request();
-  const fedlap_request host_request{++last_request_id_, request.method.c_str(), request.url.c_str(), request.headers.c_str(), int64_t(request.body.size()),
-                                    request.ca_certificates.c_str(), request.trusts_system_authorities, request.is_idle};
+  const fedlap_request host_request{++last_request_id_,
+                                    request.method.c_str(),
+                                    request.url.c_str(),
+                                    request.headers.c_str(),
+                                    int64_t(request.body.size()),
+                                    request.ca_certificates.c_str(),
+                                    request.trusts_system_authorities,
+                                    request.is_idle};
   std::unique_lock lock(mutex_);
   exchanges_[host_request.id] = exchange;
   lock.unlock();
@@ -118,7 +128,8 @@ void HostEnvironment::start_exchange(std::shared_ptr<Exchange> exchange) {
 
 void HostEnvironment::cancel_exchange(const Exchange& exchange) {
   std::unique_lock lock(mutex_);
-  const auto entry = std::find_if(exchanges_.begin(), exchanges_.end(), [&](const auto& item) { return item.second.get() == &exchange; });
+  const auto entry = std::find_if(exchanges_.begin(), exchanges_.end(),
+                                  [&](const auto& item) { return item.second.get() == &exchange; });
   if (entry == exchanges_.end()) return;
   const int64_t request_id = entry->first;
   exchanges_.erase(entry);
@@ -139,8 +150,10 @@ std::unique_ptr<Worker> HostEnvironment::create_worker() {
   return std::make_unique<ThreadWorker>(*this);
 }
 
-std::shared_ptr<Learner> HostEnvironment::create_learner(std::shared_ptr<const JobDescriptor> job, const LearnerFiles& files) {
-  return std::make_shared<EngineLearner>(*this, directory_, std::move(job), files, static_cast<ChatSource&>(*this), resources);
+std::shared_ptr<Learner> HostEnvironment::create_learner(std::shared_ptr<const JobDescriptor> job,
+                                                         const LearnerFiles& files) {
+  return std::make_shared<EngineLearner>(*this, directory_, std::move(job), files,
+                                         static_cast<ChatSource&>(*this), resources);
 }
 
 void HostEnvironment::send_event(const std::string& json) {
@@ -155,7 +168,8 @@ void HostEnvironment::wake_caller() {
 
 void HostEnvironment::wait_until(double time) {
   std::unique_lock lock(mutex_);
-  woken_.wait_for(lock, std::chrono::duration<double>(std::max(time - get_time(), 0.0)), [&] { return is_woken_; });
+  woken_.wait_for(lock, std::chrono::duration<double>(std::max(time - get_time(), 0.0)),
+                  [&] { return is_woken_; });
   is_woken_ = false;
 }
 

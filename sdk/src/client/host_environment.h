@@ -23,7 +23,8 @@ class HostEnvironment : public Environment, private ChatSource {
   void start_exchange(std::shared_ptr<Exchange> exchange) override;
   void cancel_exchange(const Exchange& exchange) override;
   std::unique_ptr<Worker> create_worker() override;
-  std::shared_ptr<Learner> create_learner(std::shared_ptr<const JobDescriptor> job, const LearnerFiles& files) override;
+  std::shared_ptr<Learner> create_learner(std::shared_ptr<const JobDescriptor> job,
+                                          const LearnerFiles& files) override;
   void send_event(const std::string& json) override;
 
   // Any thread may use these. find_exchange returns null once the exchange has been removed or cancelled.

@@ -14,7 +14,8 @@ enum class JobActivity {
 class JobSession {
  public:
   // The store's current job has the descriptor descriptor_text. job_id names it if that is invalid.
-  JobSession(Context& context, std::string_view descriptor_text, std::string job_id, std::string host_base_path);
+  JobSession(Context& context, std::string_view descriptor_text, std::string job_id,
+             std::string host_base_path);
 
   const std::string& get_job_id() const { return job_id_; }
   int get_latest_version() const { return chain_ ? chain_->get_latest_version() : -1; }

@@ -15,7 +15,8 @@ class Uploads {
 
   // Whether every update has a receipt.
   bool is_idle() const;
-  // No round may start while the outcome of a committed round is unknown, nor soon after a refused credential.
+  // No round may start while the outcome of a committed round is unknown, nor soon after a refused
+  // credential.
   bool permits_round(int committed_round) const;
   bool is_credential_refused() const;
 
@@ -27,10 +28,10 @@ class Uploads {
 
  private:
   enum class Step {
-    kQuery,       // A GET learns the offset, or the verdict after a receipt.
-    kSend,        // A PUT sends the rest.
-    kKeep,        // The receipt is final while its incarnation is listed.
-    kQueryOnce,   // The round is committed, and the running GET decides.
+    kQuery,      // A GET learns the offset, or the verdict after a receipt.
+    kSend,       // A PUT sends the rest.
+    kKeep,       // The receipt is final while its incarnation is listed.
+    kQueryOnce,  // The round is committed, and the running GET decides.
   };
   struct Transfer {
     Step step;
@@ -42,10 +43,13 @@ class Uploads {
     double retry_time = -INFINITY;
   };
 
-  std::optional<UpdateOutcome> advance_transfer(const PendingUpdate& update, Transfer& transfer, bool is_committed, bool may_send);
+  std::optional<UpdateOutcome> advance_transfer(const PendingUpdate& update, Transfer& transfer,
+                                                bool is_committed, bool may_send);
   void start_request(const PendingUpdate& update, Transfer& transfer);
-  std::optional<UpdateOutcome> handle_response(const PendingUpdate& update, Transfer& transfer, const Response& response);
-  std::optional<UpdateOutcome> handle_refusal(const PendingUpdate& update, Transfer& transfer, const std::string& reason);
+  std::optional<UpdateOutcome> handle_response(const PendingUpdate& update, Transfer& transfer,
+                                               const Response& response);
+  std::optional<UpdateOutcome> handle_refusal(const PendingUpdate& update, Transfer& transfer,
+                                              const std::string& reason);
   Digest hash_credential() const { return compute_digest(view_bytes(context_.profile.policy.credential)); }
 
   Context& context_;

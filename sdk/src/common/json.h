@@ -1,5 +1,5 @@
-// Reads JSON from untrusted sources, and writes it. In reading, a missing field, a wrong type or a value out of range throws
-// kInvalidInput with the field's path.
+// Reads JSON from untrusted sources, and writes it. In reading, a missing field, a wrong type or a value out
+// of range throws kInvalidInput with the field's path.
 #pragma once
 
 #include <cstdint>

@@ -106,10 +106,13 @@ Policy restrict_policy(Policy policy, const Policy& limit) {
   policy.total_epsilon = std::min(policy.total_epsilon, limit.total_epsilon);
   // A period is stricter if it consists of whole periods of the limit. No period stands for all chats.
   const std::string &own = policy.budget_period, &other = limit.budget_period;
-  if (!(own.empty() || other == "day" || (other == "month" && own == "quarter") || ((other == "month" || other == "quarter") && own == "year"))) {
+  if (!(own.empty() || other == "day" || (other == "month" && own == "quarter") ||
+        ((other == "month" || other == "quarter") && own == "year"))) {
     policy.budget_period = other;
   }
-  policy.budget_start_day = policy.budget_start_day && limit.budget_start_day ? std::max(policy.budget_start_day, limit.budget_start_day) : std::nullopt;
+  policy.budget_start_day = policy.budget_start_day && limit.budget_start_day
+                                ? std::max(policy.budget_start_day, limit.budget_start_day)
+                                : std::nullopt;
   return policy;
 }
 
