@@ -10,7 +10,7 @@ from fedlap.protocol.errors import InvalidInputError
 from tests.issuer.fleet import Fleet, run_command
 from tests.operations.test_provisioning import read_all_files
 from tests.support.certificates import install_own_certificate
-from tests.support.cluster import provision_cluster
+from tests.support.cluster import STATED_POLICY, provision_cluster
 
 
 @pytest.fixture
@@ -80,7 +80,7 @@ def test_rotation_step_that_fails_at_the_issuer_can_be_repeated(
     ],
 )
 async def test_steps_name_an_issuer_whose_files_change(tmp_path, command, needs_bootstrap_file):
-    provision_cluster(tmp_path)
+    provision_cluster(tmp_path, policy=STATED_POLICY)
     is_cluster = command.startswith("cluster")
     arguments = ("--cluster", tmp_path) if is_cluster else ("--directory", tmp_path / "key-holders")
     assert "the issuer" not in (await run_command(*command.split(), *arguments)).output
