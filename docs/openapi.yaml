@@ -1278,6 +1278,11 @@ components:
           - {type: 'null'}
           default: null
         was_paused: {type: boolean, default: false}
+        phases:
+          anyOf:
+          - {$ref: '#/components/schemas/RoundPhases'}
+          - {type: 'null'}
+          default: null
       required: [round, block, committed_unix_seconds, commit_seconds, train_seconds, assigned_count, counted_count,
         prefetching_count, patch_size_bytes, refusal_counts]
     RoundStatistics:
@@ -1337,6 +1342,54 @@ components:
         clip: {type: number}
         skew_allowance: {type: number, default: 0.0}
       required: [version, first_version, reference_version, value, error, clip]
+    RoundPhases:
+      description: The times are seconds since `opened_unix_seconds`.
+      type: object
+      properties:
+        opened_unix_seconds: {type: number}
+        training:
+          anyOf:
+          - {$ref: '#/components/schemas/PhaseTimes'}
+          - {type: 'null'}
+          default: null
+        upload:
+          anyOf:
+          - {$ref: '#/components/schemas/PhaseTimes'}
+          - {type: 'null'}
+          default: null
+        install:
+          anyOf:
+          - {$ref: '#/components/schemas/PhaseTimes'}
+          - {type: 'null'}
+          default: null
+        servers:
+          type: array
+          items: {$ref: '#/components/schemas/ServerLoad'}
+          default: []
+        is_inherited: {type: boolean, default: false}
+      required: [opened_unix_seconds]
+    PhaseTimes:
+      description: When half of a round's clients, 90% of them and the last one had finished a phase.
+      type: object
+      properties:
+        client_count: {type: integer}
+        p50_seconds: {type: number}
+        p90_seconds: {type: number}
+        end_seconds: {type: number}
+        tail_causes:
+          type: object
+          additionalProperties: {type: integer}
+          default: {}
+      required: [client_count, p50_seconds, p90_seconds, end_seconds]
+    ServerLoad:
+      description: A node's event loop, between two commits of a job.
+      type: object
+      properties:
+        node_id: {type: string}
+        role: {type: string}
+        busy_share: {type: number}
+        queue_delay_seconds: {type: number}
+      required: [node_id, role, busy_share, queue_delay_seconds]
     JobQuality:
       description: What the evaluations up to a job's latest commit show.
       type: object

@@ -24,6 +24,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Paired evaluation replaces the detectors](paired-evaluation.md) |
 |  | [Concurrent jobs on the leader](concurrent-jobs.md) |
 |  | [Jobs release clients, and none takes them](allocator.md), and [the tests that changed](changed-tests/allocator.md) |
+|  | [The leader's work follows the changes](leader-load.md), and [the tests that changed](changed-tests/leader-load.md) |
 |  | [Planning for the eligible clients](eligibility.md) |
 |  | [Evaluation jobs](evaluation-jobs.md) |
 | Learning | [Default learning rate, update limits and weighting](learning-rate.md) |
@@ -155,6 +156,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The target's runs](target-runs.md) |
 |  | [The target on default settings](target-on-defaults.md) |
 |  | [Where the main job's time goes](where-the-time-goes.md) |
+|  | [A timeline of each round, for operators and for simulations](round-timeline.md) |
 |  | [Release 0.5.0 beside 0.4.0, the baseline and Flower](comparison-with-earlier-releases.md) |
 |  | [Comparing with Flower](flower-baseline.md) |
 |  | [Release 0.3.0 beside 0.2.0 and Flower, on idle machines](release-benchmarks.md) |

@@ -104,8 +104,12 @@ async def test_the_selected_job_stays_while_other_jobs_come_and_go(tmp_path):
             await expect(page.locator("img")).to_have_count(0)
             for width in (1200, 390):
                 await page.set_viewport_size({"width": width, "height": 800})
-                await expect(page.locator("svg")).to_have_count(5)
+                await expect(page.locator("svg")).to_have_count(6)
                 assert await page.evaluate(LAYOUT_CHECK_SCRIPT) == []
+                await expect(page.locator("#timeline-chart")).to_contain_text("round 8")
+                await expect(page.locator("#timeline tr")).to_have_count(7)
+                funnel = page.locator("figure:has(#funnel)")
+                assert await funnel.evaluate("element => element.scrollWidth <= element.clientWidth")
 
             await page.select_option("#job-picker", "second")
             await page.reload()

@@ -4,9 +4,9 @@ from typing import Annotated
 
 import typer
 
-from fedlap.cli.job import JobId
 from fedlap.cli.options import (
     DEFAULT_PROFILE_PATH,
+    JobId,
     JsonOption,
     ProfileOption,
     print_result,

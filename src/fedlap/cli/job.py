@@ -8,6 +8,7 @@ import typer
 
 from fedlap.cli.options import (
     DEFAULT_PROFILE_PATH,
+    JobId,
     JsonOption,
     ProfileOption,
     PromptsOption,
@@ -18,6 +19,7 @@ from fedlap.cli.options import (
     run_operator_call,
 )
 from fedlap.cli.rehearse import rehearse_job
+from fedlap.cli.timeline import show_timeline, stream_metrics
 
 if TYPE_CHECKING:
     from fedlap.protocol.job import JobDescriptor
@@ -25,7 +27,6 @@ if TYPE_CHECKING:
 app = typer.Typer(help="Validate, submit, observe, control and export jobs.", no_args_is_help=True)
 
 JobFile = Annotated[Path, typer.Argument(help="A TOML job file.")]
-JobId = Annotated[str, typer.Argument(help="A job id, as `job list` shows it.")]
 OriginOption = Annotated[
     str | None,
     typer.Option("--from", metavar="JOB[@VERSION]", help="Start from this version, not from `model`."),
@@ -159,6 +160,10 @@ def show_status(
     from fedlap.cli.display import format_status
 
     print_result(run_operator_call(profile, lambda client: client.get_job(job_id)), format_status, as_json)
+
+
+app.command("timeline")(show_timeline)
+app.command("metrics")(stream_metrics)
 
 
 @app.command("watch")

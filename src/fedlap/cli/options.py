@@ -72,6 +72,7 @@ PromptsOption = Annotated[
         dir_okay=False,
     ),
 ]
+JobId = Annotated[str, typer.Argument(help="A job id, as `job list` shows it.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

@@ -25,6 +25,8 @@ from fedlap.coordinator.scheduling.scheduler import CohortChange, Scheduler
 from fedlap.coordinator.state import service_state as transitions
 from fedlap.coordinator.state.service_state import JobRecord, TimingHints
 from fedlap.coordinator.state.store import StateStore
+from fedlap.coordinator.timeline.recorder import TimelineRecorder
+from fedlap.coordinator.timeline.server_loads import LoadPoller
 from fedlap.protocol.announcements import AnnouncedJob, AnnouncedRound, ClientReport, JobState
 from fedlap.protocol.errors import FedlapError
 from fedlap.protocol.job_clients import JobClients
@@ -52,6 +54,7 @@ class JobRunner:
         sealer: Sealer,
         find_outage: Callable[[], Reason | None],
         key_holders: KeyHolderClient,
+        server_loads: LoadPoller,
     ) -> None:
         self.chain = chain
         self.job_id = chain.descriptor.job_id
@@ -67,6 +70,9 @@ class JobRunner:
         self.feedback = FeedbackCollector(chain.descriptor)
         self.scheduler = Scheduler(chain.descriptor, self.job, get_time(), pool.get_fleet_sample())
         self.outcomes = ClientOutcomes(self.scheduler.invitations)
+        inherited_round = max((cohort.round for cohort in self.job.cohorts), default=0)
+        self._timeline = TimelineRecorder(self.scheduler.invitations.clients, inherited_round)
+        self._server_loads, self._load_readings = server_loads, server_loads.readings
         self.change_count = 0
         self.incomplete_round: IncompleteRound | None = None
         self._uninvited_ids: set[str] = set()
@@ -213,6 +219,7 @@ class JobRunner:
             self._pool.sample_load(self.job_id, self._load, get_time())
             has_new_deadline = self.scheduler.refresh_plans(get_time())
             self.outcomes.record_readiness()
+            self._timeline.record_installs(get_time())
             limits = {item.number: self._limit_stripes(item) for item in self.scheduler.open_rounds}
             if has_new_deadline or any(announced_limits.get(key) != limit for key, limit in limits.items()):
                 announced_limits = limits
@@ -221,12 +228,14 @@ class JobRunner:
 
     def _report_progress(self) -> None:
         now = get_time()
+        check_seconds = max((item.check_delay_seconds for item in self._pool.live.values()), default=0.0)
         for item in self.scheduler.open_rounds:
             progress = self._pool.pop_progress(
                 self.job_id, item.number, is_first=item.number > self._tracked_number
             )
             self._tracked_number = max(self._tracked_number, item.number)
-            self.scheduler.record_progress(item, progress, now)
+            new_rows = self.scheduler.record_progress(item, progress, now)
+            self._timeline.record_progress(item, new_rows, check_seconds, now)
         self.incomplete_round = self._find_incomplete_round()
         self.scheduler.record_outage(self._find_outage() or self._find_storage_outage(), now)
 
@@ -351,6 +360,8 @@ class JobRunner:
         counted_ids = [contribution.client_id for contribution in version.contributions]
         self.outcomes.record_commit(open_round.client_ids, counted_ids, get_time())
         scheduler.apply_record(self.job, get_time(), change.released_ids, step_counts)
+        self._timeline.record_commit(open_round, get_time())
+        self._load_readings = self._server_loads.readings
         self._announce_record()
         fields = {
             "job_id": self.job_id,
@@ -392,14 +403,19 @@ class JobRunner:
             refusal_counts=self._pool.count_refusals(self.job_id, open_round.number),
             released_share=released_share,
             was_paused=open_round.number <= self.job.resumed_version,
+            phases=self._timeline.summarize_round(
+                open_round, self._server_loads.measure_loads(self._load_readings)
+            ),
         )
         if self.chain.descriptor.comparison:
             return replace(summary, scheduled_steps=None)
         return add_statistics(self.chain.descriptor, summary, version.statistics, self.job.history)
 
     def _list_recent_summaries(self) -> list[RoundSummary]:
-        """Return the latest summary, with the times of the steps that followed its own record."""
+        """Return the latest summary, with the steps and the installs that followed its own record."""
         summaries = list(self.job.history[-1:])
         if self._last_step_seconds:
             summaries[-1] = replace(summaries[-1], step_seconds=self._last_step_seconds)
+        if summaries and (phases := summaries[-1].phases) and self.job.phase != "finished":
+            summaries[-1] = replace(summaries[-1], phases=self._timeline.complete_phases(phases))
         return summaries

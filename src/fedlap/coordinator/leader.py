@@ -37,6 +37,7 @@ from fedlap.coordinator.state.service_state import (
     ServiceState,
 )
 from fedlap.coordinator.state.store import StateStore
+from fedlap.coordinator.timeline.server_loads import LoadPoller
 from fedlap.coordinator.upgrade import upgrade_state
 from fedlap.protocol.attributes import validate_attribute_name
 from fedlap.protocol.errors import FedlapError
@@ -82,6 +83,7 @@ class Leader:
         self._seal_attempt_numbers = itertools.count(1)
         self._registrations = RegistrationKeeper(store, blobs, self.pool, node.key_holders, self._is_loaded)
         self._progress = ProgressWatch(store)
+        self._loads = LoadPoller(node, self.pool)
         self._enrolled_count = 0
         self._failures = FailureSummaries()
         self.submission_lock = self._registrations.lock
@@ -103,6 +105,7 @@ class Leader:
             self.revocations.run(),
             self._monitor.run(),
             self._progress.run(),
+            self._loads.run(),
             self._registrations.run(),
             self._run_jobs(on_ready),
         )
@@ -273,7 +276,7 @@ class Leader:
             self._node, self.store, self.blobs, self.pool, self._monitor, self._seal_attempt_numbers
         )
         find_outage = functools.partial(self._find_outage, chain.descriptor.job_id)
-        return JobRunner(chain, self.store, self.pool, sealer, find_outage, self.key_holders)
+        return JobRunner(chain, self.store, self.pool, sealer, find_outage, self.key_holders, self._loads)
 
 
 def _describe_queue_wait(job: JobRecord, state: ServiceState) -> str:

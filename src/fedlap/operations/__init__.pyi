@@ -42,5 +42,7 @@ from .job_control.jobs import validate_continuation as validate_continuation
 from .job_control.jobs import validate_evaluation as validate_evaluation
 from .job_control.jobs import wait_for_job as wait_for_job
 from .job_control.jobs import watch_job as watch_job
+from .job_control.timeline import fetch_timeline as fetch_timeline
+from .job_control.timeline import watch_metrics as watch_metrics
 from .operator_client import OperatorClient as OperatorClient
 from .operator_client import open_operator_client as open_operator_client

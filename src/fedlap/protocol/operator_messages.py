@@ -13,6 +13,7 @@ from fedlap.protocol.job import JobDescriptor, JobSpec
 from fedlap.protocol.layout import ModelLayout
 from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.statistics import Gain, JobQuality, RoundStatistics
+from fedlap.protocol.timeline import RoundPhases, RoundTimeline
 
 JOBS_PATH = "/operator/v1/jobs"  # POST JobSubmission -> JobStatus; GET -> JobList
 JOB_PATH = "/operator/v1/jobs/{job_id}"  # GET -> JobStatus
@@ -192,6 +193,20 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Only in a masked job: the share of the trained stripes that at least min_sum_size updates held."""
     was_paused: bool = False
     """The job was paused while the round was open, so the time since the previous commit is no period."""
+    phases: RoundPhases | None = None
+    """None in a round of an earlier release."""
+
+    def create_timeline(self) -> RoundTimeline | None:
+        if self.phases is None:
+            return None
+        close_unix_seconds = self.committed_unix_seconds - self.commit_seconds
+        return RoundTimeline(
+            **msgspec.structs.asdict(self.phases),
+            round=self.round,
+            close_seconds=round(close_unix_seconds - self.phases.opened_unix_seconds, 2),
+            commit_seconds=round(max(sum(self.step_seconds.values()), self.commit_seconds), 3),
+            step_seconds=self.step_seconds,
+        )
 
 
 class RefusalSummary(msgspec.Struct, frozen=True):

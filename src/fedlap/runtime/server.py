@@ -19,6 +19,7 @@ from prometheus_client import (
 from prometheus_client.registry import Collector
 
 from fedlap.protocol.errors import UnavailableError
+from fedlap.runtime.load_meter import open_load_route
 from fedlap.runtime.node import NodeContext
 from fedlap.security.pem_files import read_server_chain
 from fedlap.security.roles import USER_ROLES
@@ -56,9 +57,11 @@ async def serve_routes(
         node.config,
         create_monitoring_routes(node.config.node_id, node.metrics, is_ready),
     )
-    async with serve_port(node, config.port, (*routes, *monitoring_routes), node.metrics, divert_socket):
-        logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
-        yield
+    with open_load_route() as load_route:
+        routes = (*routes, *monitoring_routes, load_route)
+        async with serve_port(node, config.port, routes, node.metrics, divert_socket):
+            logger.info("listening", extra={"node_id": config.node_id, "url": config.url})
+            yield
 
 
 def serve_port(

@@ -128,7 +128,8 @@ export function drawChart(container, series, lastRound, options = {}) {
 }
 
 // `rows` maps a label to one list of [start, stop] spans for each of `laneLabels`.
-export function drawTimeline(container, rows, laneLabels, lastSecond, { markers = [] } = {}) {
+// With `hasTails`, the spans after a lane's first one are pale.
+export function drawTimeline(container, rows, laneLabels, lastSecond, { markers = [], hasTails = false } = {}) {
   const rowHeight = (laneLabels.length + 1) * LANE_HEIGHT;
   const height = TOP + Object.keys(rows).length * rowHeight + BOTTOM;
   const labels = Object.keys(rows).map((label) =>
@@ -143,8 +144,10 @@ export function drawTimeline(container, rows, laneLabels, lastSecond, { markers 
       lanes.forEach((spans, lane) => {
         const y = top + (lane + 0.5) * LANE_HEIGHT;
         // A shorter bar leaves a visible gap between consecutive spans.
-        const bars = spans.map(([start, stop]) => `M${getX(start)},${y}h${Math.max(getX(stop) - getX(start) - 0.6, 0.6)}`);
-        svg.append(createSvgElement("path", { d: bars.join(""), stroke: getColour(lane), "stroke-width": LANE_HEIGHT - 1 }));
+        const bars = spans.map(([start, stop]) => `M${getX(start)},${y}h${Math.max(getX(stop) - getX(start) - 0.6, hasTails ? 2 : 0.6)}`);
+        const stroke = { stroke: getColour(lane), "stroke-width": LANE_HEIGHT - 1 };
+        if (hasTails) svg.append(createSvgElement("path", { d: bars.splice(1).join(""), opacity: 0.4, ...stroke }));
+        svg.append(createSvgElement("path", { d: bars.join(""), ...stroke }));
       });
     });
     const entries = laneLabels.map((label, lane) => [label, getColour(lane)]);

@@ -27,8 +27,10 @@ from fedlap.coordinator.progress import (
 )
 from fedlap.protocol.operator_messages import JobPhase, JobStatus, RoundSummary
 from fedlap.protocol.privacy import OPERATOR_KEYS_WARNING, PLAIN_PRIVACY, UNRECORDED_KEYS_WARNING
+from fedlap.protocol.timeline import PhaseTimes, list_round_rows
 
 MAX_CHART_POINTS = 250
+_TIMELINE_ROUND_COUNT = 6
 _MIN_WINDOW_ROUNDS = 3
 _HIDDEN_TRANSFER_RATIO = 1.2
 
@@ -42,6 +44,12 @@ class Answer(msgspec.Struct, frozen=True):
     level: Literal["good", "neutral", "warning"] = "neutral"
     unix_seconds: float | None = None
     """The page replaces `{time}` in `detail` with this time, in the viewer's time zone."""
+
+
+class TimelineView(msgspec.Struct, frozen=True):
+    spans: dict[str, list[list[tuple[float, float]]]]
+    """By round, the spans of the training, the upload, the commit and the install."""
+    rows: list[list[str]]
 
 
 class JobView(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,6 +71,7 @@ class JobView(msgspec.Struct, frozen=True, kw_only=True):
     charts: dict[str, Series]
     rounds_per_point: int
     loss_note: str
+    timeline: TimelineView
 
 
 def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
@@ -99,6 +108,7 @@ def create_job_view(job: JobStatus, now_unix_seconds: float) -> JobView:
         charts=_create_charts(job.history, periods, rounds_per_point) if job.spec.kind == "training" else {},
         rounds_per_point=rounds_per_point,
         loss_note=_describe_loss_noise(job.history),
+        timeline=_create_timeline_view(job.history[-_TIMELINE_ROUND_COUNT:]),
     )
 
 
@@ -200,6 +210,24 @@ def _describe_privacy(job: JobStatus) -> Answer:
         job.privacy,
         "warning" if UNRECORDED_KEYS_WARNING in job.privacy else "good",
     )
+
+
+def _create_timeline_view(history: Sequence[RoundSummary]) -> TimelineView:
+    def list_spans(phase: PhaseTimes | None) -> list[tuple[float, float]]:
+        return (
+            [(phase.p50_seconds, phase.p90_seconds), (phase.p90_seconds, phase.end_seconds)] if phase else []
+        )
+
+    rounds = [timeline for summary in history if (timeline := summary.create_timeline())]
+    spans = {
+        f"round {item.round}": [
+            *map(list_spans, (item.training, item.upload)),
+            [(item.close_seconds, item.close_seconds + item.commit_seconds)],
+            list_spans(item.install),
+        ]
+        for item in rounds
+    }
+    return TimelineView(spans, list_round_rows(rounds))
 
 
 def _create_charts(

@@ -1,6 +1,6 @@
 // Renders a connection's data. Text from the service is only ever inserted as text.
 
-import { createElement, drawChart } from "./charts.js";
+import { createElement, drawChart, drawTimeline } from "./charts.js";
 import { createFunnelRows } from "./funnel.js";
 
 const CHART_OPTIONS = {
@@ -126,7 +126,7 @@ function renderJob(job, isLive) {
     createElement("span", { className: "note" }, job.job_id + (job.submitter ? `, submitted by ${job.submitter}` : "")),
   ]);
   Object.assign(getElement("progress-bar"), { max: job.round_count, value: job.latest_version });
-  renderChildren("reason", isLive ? [job.reason] : []);
+  renderChildren("reason", isLive ? formatCode(job.reason) : []);
   renderChildren("settings", job.settings ? [job.settings] : []);
   renderChildren("refusals", job.refusals.map((text) => createElement("p", { className: "banner warning" }, text)));
   renderChildren("plan-reasons", job.plan_reasons.map((text) => createElement("li", {}, text)));
@@ -140,6 +140,7 @@ function renderJob(job, isLive) {
     const paragraph = createElement("p", {}, text.replace(/(\d) (?=(s|min|h|d)\b)/g, "$1\u00a0"));
     renderChildren(`${name}-answer`, [createElement("b", { className: level }, headline), paragraph]);
   }
+  renderTimeline(job.timeline);
   getElement("charts").hidden = !Object.keys(job.charts).length;
   for (const [name, series] of Object.entries(job.charts)) {
     const xLabel = job.rounds_per_point > 1 ? `round (means of ${job.rounds_per_point})` : "round";
@@ -147,6 +148,20 @@ function renderJob(job, isLive) {
       drawChart(container, series, job.latest_version, { ...CHART_OPTIONS[name], xLabel }),
     );
   }
+}
+
+function renderTimeline({ spans, rows: [header, ...rows] }) {
+  getElement("timeline-section").hidden = !rows.length;
+  if (!rows.length) return;
+  const lastSecond = Math.max(...Object.values(spans).flat(3), 1);
+  renderOnChange("timeline-chart", spans, (container) =>
+    drawTimeline(container, spans, ["training", "upload", "commit", "install"], lastSecond, { hasTails: true }),
+  );
+  const createCell = (text, index) => createElement("td", {}, createElement("span", { className: "note" }, header[index]), text);
+  renderChildren("timeline", [
+    createElement("tr", {}, ...header.map((text) => createElement("th", {}, text))),
+    ...rows.map((cells) => createElement("tr", {}, ...cells.map(createCell))),
+  ]);
 }
 
 function renderFunnel(funnel, selectedName) {

@@ -115,6 +115,8 @@ class _Columns:
     """The share of a round's steps that its processor can train between the median client's transfers."""
     capacity: Floats = np.full(1, 1.0)
     """The share of the rounds that it can serve, from the first that a new invitation could fill."""
+    is_install_awaited: Flags = np.full(1, False)
+    """The timeline has not yet seen it install the latest version."""
     # Reason codes of funnel/outcomes.py.
     fault: Integers = np.full(1, 0)
     outcome: Integers = np.full(1, 0)

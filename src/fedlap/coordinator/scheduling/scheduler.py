@@ -141,10 +141,11 @@ class Scheduler:
 
     def record_progress(
         self, open_round: RoundMachine, progress: events.ProgressReported, now: float
-    ) -> None:
+    ) -> Rows:
+        """Return the rows of the invited clients that have newly delivered."""
         clients, (new_ids, lost_ids) = self._clients, open_round.record_progress(progress, now)
         if not (new_ids or lost_ids):
-            return
+            return np.arange(0)
         delivered_ids = open_round.progress.delivered_ids
         rows = clients.record_deliveries(open_round.number, delivered_ids, new_ids, lost_ids)
         # The last deliveries close the round before refresh_plans can see them.
@@ -158,6 +159,7 @@ class Scheduler:
             if assigned_at > max(self._interrupted_at, absent_until):
                 clients.pace_round[row], clients.delay_seconds[row] = open_round.number, 0.0
                 clients.pace_seconds[row] = max(min(now - assigned_at, clients.pace_seconds[row]), 1e-3)
+        return rows
 
     def record_outage(self, outage: Reason | None, now: float) -> None:
         self.outage = outage

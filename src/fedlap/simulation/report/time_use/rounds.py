@@ -5,7 +5,6 @@ from collections import Counter
 import msgspec
 import numpy as np
 
-from fedlap.coordinator.timeline.phases import summarize_phase
 from fedlap.protocol.operator_messages import RoundSummary
 from fedlap.protocol.timeline import PhaseTimes
 from fedlap.simulation import history as records
@@ -15,6 +14,7 @@ from fedlap.simulation.report.jobs import find_wall_interval, list_round_summari
 from fedlap.simulation.report.time_use.clients import measure_activities, measure_invited_seconds
 from fedlap.simulation.report.time_use.events import Floats, JobEvents, get_column
 from fedlap.simulation.report.time_use.nodes import NodeCounters, NodeUse
+from fedlap.simulation.report.time_use.phases import summarize_phase
 from fedlap.simulation.report.work import Percentiles, compute_percentiles, list_budget_seconds
 from fedlap.simulation.scenario.plan import PhoneRows, RunPlan, get_phone_index
 

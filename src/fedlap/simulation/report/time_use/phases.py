@@ -7,9 +7,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from fedlap.protocol.timeline import PhaseTimes
-
-_TAIL_SHARE = 0.1
+from fedlap.protocol.timeline import TAIL_SHARE, PhaseTimes
 
 
 def summarize_phase(
@@ -33,7 +31,7 @@ def summarize_phase(
         # A step with an unknown end gets the median duration, so it is never the cause.
         column[~is_known] = np.median(column[is_known]) if is_known.any() else 0.0
         start_times += column
-    tail = slice(-math.ceil(_TAIL_SHARE * len(rows)), None)
+    tail = slice(-math.ceil(TAIL_SHARE * len(rows)), None)
     causes = np.array(list(step_times))[(durations[tail] - np.median(durations, axis=0)).argmax(axis=1)]
     for cause, has_fault in reversed(list(faults.items())):
         causes = np.where(has_fault[rows[tail]], cause, causes)
