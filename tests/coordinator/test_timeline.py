@@ -191,7 +191,7 @@ def read_tensorboard_values(directory, tag):
     while data:
         end = 12 + int.from_bytes(data[:8], "little")
         event, data = Event.FromString(data[12:end]), data[end + 4 :]
-        values |= {event.step: item.simple_value for item in event.summary.value if item.tag == tag}
+        values.update((event.step, item.simple_value) for item in event.summary.value if item.tag == tag)
     return values
 
 
