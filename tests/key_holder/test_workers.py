@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedlap.key_holder.workers.tasks import RoundTasks
-from fedlap.protocol.errors import OverloadedError
+from fedlap.protocol.errors import OverloadedError, UnavailableError
 from fedlap.protocol.key_holder_messages import CheckRequest, UploadHint
 from fedlap.protocol.privacy import PrivacyPolicy
 from tests.key_holder.service import run_key_holders
@@ -138,6 +138,24 @@ async def test_a_worker_drops_the_key_of_an_ended_job_and_keeps_that_of_another(
         await holders.end_job(first_job)
         await wait_until(lambda: first_job.digest not in list_digests())
         assert holders.job.digest in list_digests()
+
+
+@pytest.mark.parametrize("is_selected", [False, True], ids=["first read", "later read"])
+async def test_a_read_that_overlaps_the_end_of_its_job_is_exact_or_fails(is_selected):
+    """A worker without the round's state would return a sum of no masks."""
+    async with run_key_holders() as holders:
+        await holders.release_round(updates := await holders.accept_updates(4))
+        expected = await holders.read_mask_sum()
+        if not is_selected:
+            await holders.restart()
+            await holders.release_round(updates)
+            await holders.wait_for_workers()
+        reads = [asyncio.create_task(holders.read_mask_sum()) for _ in range(4)]
+        await asyncio.sleep(0)
+        await holders.end_job()
+        results = await asyncio.gather(*reads, return_exceptions=True)
+    assert all(isinstance(item, UnavailableError) or np.array_equal(item, expected) for item in results)
+    assert isinstance(results[-1], UnavailableError)
 
 
 async def test_the_processes_exit_with_the_last_job():

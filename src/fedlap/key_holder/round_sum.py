@@ -129,6 +129,7 @@ class RoundSum:
 
         async def start_calls(low: int, high: int) -> list[asyncio.Future[Words]]:
             await self._select_terms(masks)
+            self._require_open()
             arguments = (RoundTasks.read_selected_sums, low, high, low < released_count)
             return [
                 worker.run_task(self._settings, cost, *arguments)
@@ -172,6 +173,10 @@ class RoundSum:
                 or (self._pool.active_workers and not (waits_for_terms and self._missing_terms))
             )
         )
+        self._require_open()
+
+    def _require_open(self) -> None:
+        """The workers delete a closed round's terms, and would then return sums without them."""
         if self._is_closed:
             raise UnavailableError("the key holders' leader has changed, or has closed the round")
 
