@@ -11,13 +11,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedlap.aggregation.evaluation.evaluation_sets import STATISTICS_SUMS
+from fedlap.aggregation.evaluation.evaluation_sets import SALT_SUMS, STATISTICS_SUMS
 from fedlap.aggregation.evaluation.statistics import FIELD_COUNT, encode_statistics
 from fedlap.aggregation.masking import masked_encoder
 from fedlap.aggregation.masking.envelope import seal_envelope
 from fedlap.aggregation.masking.keystream import generate_words
 from fedlap.aggregation.masking.masked_format import (
     FIRST_STATISTICS_SUM,
+    FIRST_VALUE_SUM,
     PREFIX_SIZE_BYTES,
     InvalidUpdateError,
     MaskedHeader,
@@ -234,6 +235,21 @@ def test_proof_seed_does_not_follow_from_the_mask_seed(monkeypatch):
     assert first[-PROOF_SIZE_BYTES:][:16] != second[-PROOF_SIZE_BYTES:][:16]
 
 
+def test_salt_and_rounding_do_not_follow_from_the_mask_seed(monkeypatch):
+    """Otherwise the key holders could confirm a guess of the update with its commitment."""
+    job, derive_seed = MaskedJob(3000), masked_encoder.derive_seed
+    monkeypatch.setattr(
+        masked_encoder,
+        "derive_seed",
+        lambda secret, purpose: bytes(16) if purpose == b"mask" else derive_seed(secret, purpose),
+    )
+    payloads = [encode_values(job, job.masking.scale / 2) for _ in range(2)]
+    assert {job.open_envelope(payload).mask_seed for payload in payloads} == {"00" * 16}
+    first, second = (read_levels(job, payload) for payload in payloads)
+    assert not np.array_equal(first[SALT_SUMS], second[SALT_SUMS])
+    assert not np.array_equal(first[FIRST_VALUE_SUM:], second[FIRST_VALUE_SUM:])
+
+
 def test_no_query_seed_gives_a_root_of_unity_as_a_point(monkeypatch):
     """The query's keystream is replaced by one in which each point follows all 256 roots."""
     job = MaskedJob(3000)
@@ -411,6 +427,23 @@ def test_limit_is_that_of_the_stripes_and_the_norm_factor_in_the_header():
     assert header.compute_norm_limits(job.masking).sketch_square == 0
 
 
+def test_32_bit_ring_adds_at_most_twice_its_rounding_margin_to_an_update_of_one_row():
+    """Each bucket then has one word, so the client chooses the bits that the servers drop."""
+    job = create_job(4096, 32, privacy_epsilon=8, upload_bits=32)
+    payload, max_norm = encode_values(job, 0), get_max_norm(job)
+    limits = MaskedHeader.parse(payload).compute_norm_limits(job.masking)
+    mask_seed = bytes.fromhex(job.open_envelope(payload).mask_seed)
+    low_bits = generate_words(mask_seed, FIRST_VALUE_SUM, 4096, "<u4").astype(np.int64) % 256
+    level = 256 * math.isqrt(limits.circuit_limits[0] // (8 * 4096))
+    # The rows of padding subtract up to 15 from each sum.
+    levels = np.where(low_bits < 128, level + 239 - low_bits, 16 - level - low_bits)
+    assert job.is_accepted(job.forge_update(payload, levels))
+    assert np.linalg.norm(levels) > level * 64 + 10_000
+    assert not job.is_accepted(
+        job.forge_update(payload, levels * (max_norm + 33_400) / np.linalg.norm(levels))
+    )
+
+
 def test_forged_product_polynomial_is_refused(monkeypatch):
     """The forged polynomial makes every output zero, so only the gadget's test can refuse it."""
     job, compute_polynomial, slacks = MaskedJob(3000), norm_proof.compute_gadget_polynomial, []
@@ -462,3 +495,20 @@ def test_every_plan_satisfies_the_limits(epsilon, parameter_count, cohort_size, 
 def test_clients_and_key_holders_refuse_a_ring_in_which_the_verdict_depends_on_the_update():
     job = create_job(2**20, 12, upload_bits=16)
     assert "norm proof" in find_policy_violation(job.descriptor, DEMO_POLICY, IDENTITY_KEYS)
+
+
+@pytest.mark.parametrize(
+    ("parameter_counts", "clip_level", "max_level", "is_refused"),
+    [
+        ((64, 64), 11.0, 88, False),
+        ((64, 64), 12.0, 96, True),  # Only the bound on one bucket's sum exceeds the ring.
+        ((64, 2**20), 11.0, 88, True),
+        ((2**20, 64), 11.0, 88, True),
+    ],
+)
+def test_policy_checks_the_sums_of_every_block(parameter_counts, clip_level, max_level, is_refused):
+    job = create_job(64, 12, upload_bits=16).descriptor
+    blocks = tuple(MaskedJob(count).descriptor.layout.blocks[0] for count in parameter_counts)
+    masking = replace(job.masking, clip_level=clip_level, max_level=max_level, max_stripes=256)
+    job = replace(job, masking=masking, layout=replace(job.layout, blocks=blocks))
+    assert ("norm proof" in (find_policy_violation(job, DEMO_POLICY, IDENTITY_KEYS) or "")) == is_refused

@@ -1,6 +1,7 @@
 #include "client/rounds.h"
 
 #include "codec/stripes.h"
+#include "masking/quantiser.h"
 #include "protocol/evaluation.h"
 #include "training/trainer.h"
 
@@ -14,7 +15,8 @@ constexpr double kMaxSuspendedShare = 0.8, kNegligibleRoundShare = 0.03;
 constexpr size_t kMaxSkippedRoundCount = 3;
 constexpr double kDefaultUploadRate = 125000;
 
-// Encodes a random delta of the largest block.
+// Encodes a random delta of the largest block. For a private job it adds the quantiser's longest search,
+// so that no delta delays the upload.
 double measure_encoding(Environment& environment, const JobDescriptor& job, const std::string& credential) {
   const auto count_parameters = [&](int round) { return job.blocks[job.get_block(round)].parameter_count; };
   int round = 1;
@@ -26,7 +28,15 @@ double measure_encoding(Environment& environment, const JobDescriptor& job, cons
   const double start_time = environment.get_time();
   encode_update(job, {round, job.masking->max_stripes, 16, kFullNormFactor, job.digest}, delta, {},
                 credential);
-  return environment.get_time() - start_time;
+  const double encoding_seconds = environment.get_time() - start_time;
+  if (!job.is_private()) return encoding_seconds;
+  // Zeros are rounded exactly once.
+  std::fill(delta.begin(), delta.end(), 0);
+  const int stripe_count = job.masking->max_stripes;
+  std::vector<uint32_t> levels(count_padded_values(count_parameters(round), stripe_count));
+  const double rounding_start_time = environment.get_time();
+  quantise_delta(delta, count_parameters(round), stripe_count, stripe_count, {1, 1, 1}, levels);
+  return encoding_seconds + kMaxSearchCount * (environment.get_time() - rounding_start_time);
 }
 
 }  // namespace

@@ -10,7 +10,6 @@
 namespace fedlap::sdk {
 namespace {
 
-constexpr int kMaxSearchCount = 12;
 // The search ends once the squared norm lacks at most this share of its limit.
 constexpr double kTolerance = 2e-3;
 

@@ -5,6 +5,9 @@
 
 namespace fedlap::sdk {
 
+// quantise_delta rounds all values once, and up to this many more times. The count depends on the values.
+constexpr int kMaxSearchCount = 12;
+
 struct LevelLimits {
   int max_level;  // At most 8,192.
   uint64_t max_norm;
