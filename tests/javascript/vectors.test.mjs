@@ -1,7 +1,7 @@
 // The example client against docs/vectors.
 
 import assert from "node:assert/strict";
-import { createPrivateKey } from "node:crypto";
+import { createPrivateKey, hkdfSync } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -14,7 +14,7 @@ import { decodeFloat } from "../../examples/javascript/floats.mjs";
 import { computeSetIndex, encodeStatistics } from "../../examples/javascript/statistics.mjs";
 import { hashUpdate } from "../../examples/javascript/hash.mjs";
 import { computeLimits, hasSafeLimits } from "../../examples/javascript/limits.mjs";
-import { encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
+import { encodeMaskedUpdate, encodeWords, roundToLevels } from "../../examples/javascript/masked.mjs";
 import { applyPatch, computeMaxPatchSize, PatchError } from "../../examples/javascript/patch.mjs";
 import { findPolicyViolation } from "../../examples/javascript/policy.mjs";
 import { createProof, narrowLimits } from "../../examples/javascript/proof.mjs";
@@ -104,6 +104,21 @@ test("levels are unbiased, and within the limits whatever the update", () => {
     const clipped = roundToLevels(values, 4 * Math.sqrt(1000), masking);
     assert.ok(Math.hypot(...clipped) <= 4 * Math.sqrt(1000) && clipped[0] > 0 && clipped[0] <= 20);
   }
+});
+
+test("an update without a proof is replaced by one under a new mask", () => {
+  const secret = Buffer.alloc(32);
+  const maskSeed = Buffer.from(hkdfSync("sha256", secret, "", "mask", 16));
+  const fields = { baseDigest: masked.descriptor_digest, round: 1, stripeCount: 256, timeShare: 16 };
+  const { packed } = encodeWords({ ...fields, ringBits: 12 }, { setIndex: 0, salt: [], statistics: [], levels: [] }, maskSeed);
+  function hasFirstMask(clipLevel) {
+    const masking = { ring_bits: 12, clip_level: clipLevel, max_level: 1500, scale: 1e-6, envelope_key: masked.envelope_key };
+    const chain = { descriptor: { masking }, descriptorDigest: masked.descriptor_digest };
+    const payload = encodeMaskedUpdate(new Float32Array(1024).fill(1), fields, chain, "", secret);
+    return payload.subarray(856, 856 + 21).equals(packed.subarray(0, 21)); // The 14 check words.
+  }
+  // No policy accepts the second job: its levels exceed a quarter of the ring, so the circuit overestimates them.
+  assert.deepEqual([4, 1500].map(hasFirstMask), [true, false]);
 });
 
 test("under a guarantee a small update is scaled up to the norm, and zeros stay zeros", () => {

@@ -1,6 +1,7 @@
 """The leader's workers: a failed one costs only time, and none outlives its node or keeps a deleted key."""
 
 import asyncio
+import contextlib
 import gc
 import os
 import signal
@@ -24,18 +25,28 @@ from tests.support.cluster import wait_until
 LARGE_COHORT = {"clients_per_round": 2000, "upload_bits": 16}
 
 
+def is_running_worker(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE and "key_holder.workers" in " ".join(
+            process.cmdline()
+        )
+
+
 def list_worker_processes():
-    return [
-        child
-        for child in psutil.Process().children()
-        if child.status() != psutil.STATUS_ZOMBIE and "key_holder.workers" in " ".join(child.cmdline())
-    ]
+    return [child for child in psutil.Process().children() if is_running_worker(child)]
 
 
 async def start_processes(holders):
     await holders.leader.rounds.load_round(holders.leader.store.state.jobs["job"], 1)
     await wait_until(lambda: len(holders.leader.rounds.pool.processes) == 2, 120)
     return list_worker_processes()
+
+
+async def signal_workers(holders, signal_number):
+    """No await separates the listing from the signals, so the pool cannot replace a worker between them."""
+    assert (processes := await start_processes(holders))
+    for process in processes:
+        process.send_signal(signal_number)
 
 
 def create_level_updates(holders, count):
@@ -71,16 +82,15 @@ async def test_the_memory_limit_bounds_the_processes(monkeypatch, limit_bytes, e
 async def test_workers_that_die_or_hang_change_no_verdict_or_sum(monkeypatch, caplog, signal_number):
     monkeypatch.setattr("fedlap.key_holder.workers.transports.MIN_TIMEOUT_SECONDS", 2.0)
     async with run_key_holders(**LARGE_COHORT) as holders:
-        updates, processes = create_level_updates(holders, 6), await start_processes(holders)
+        updates = create_level_updates(holders, 6)
+        await start_processes(holders)
         assert await holders.check_updates(updates[:3]) == ["accepted"] * 3
-        for process in processes:
-            process.send_signal(signal_number)
+        await signal_workers(holders, signal_number)
         assert await holders.check_updates(updates[3:]) == ["accepted"] * 3
         await assert_mean_of_first_four(holders, updates)
         assert "is replaced" in caplog.text
         words = await holders.read_mask_sum()
-        for process in await start_processes(holders):
-            process.kill()
+        await signal_workers(holders, signal.SIGKILL)
         assert np.array_equal(await holders.read_mask_sum(), words)
     assert not list_worker_processes()
 

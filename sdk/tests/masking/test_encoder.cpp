@@ -135,6 +135,17 @@ TEST_CASE("a delta that is not finite sends zeros and reports a divergence under
   CHECK(salts[0] != salts[1]);
 }
 
+TEST_CASE("an update without a proof is replaced by zeros") {
+  // No policy accepts this job: its levels exceed a quarter of the ring, so the circuit overestimates them.
+  const JobDescriptor job = create_job(kParameterCount, 12, 1500, true);
+  const std::vector<float> delta(count_values(kParameterCount, job.masking->max_stripes), 1);
+  const UpdateHeader header{1, 1, 16, 65536, job.digest};
+  std::vector<int> words = decode_update(
+      job, header, encode_update(job, header, delta, {2.0, 0.5, 0.5, 0.5, 0.5}, get_credential()));
+  std::fill_n(&words[kFirstSaltWord], kSaltWordCount, 0);
+  CHECK(words == std::vector(words.size(), 0));
+}
+
 TEST_CASE("the encoder refuses invalid arguments") {
   JobDescriptor job = create_job(kParameterCount, 20, 8, true);
   const auto encode = [&](int stripe_count, size_t value_count, const std::string& credential) {
