@@ -64,7 +64,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [What a real cohort learns, and the rules for share and rate](cohort-quality.md) |
 |  | [The client's update under noise](update-rule.md) |
 |  | [A server rate per matrix, from its sensitivity to noise](noise-sensitivity.md) |
-|  | [A zero-knowledge proof of each update's norm](norm-proof.md), and [the tests that it replaced](changed-tests/norm-proof.md) |
+|  | [A zero-knowledge proof of each update's norm](norm-proof.md), [its review](norm-proof-review.md), and [the tests that it replaced](changed-tests/norm-proof.md) |
 |  | [The range check of a masked update](range-check.md), which it replaced |
 |  | [Measuring what a planted secret leaks](planted-secret.md) |
 |  | [Model review of the privacy protocol](privacy-review.md) |
