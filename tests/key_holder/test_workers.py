@@ -44,7 +44,8 @@ async def start_processes(holders):
 
 async def signal_workers(holders, signal_number):
     """No await separates the listing from the signals, so the pool cannot replace a worker between them."""
-    assert (processes := await start_processes(holders))
+    processes = await start_processes(holders)
+    assert processes
     for process in processes:
         process.send_signal(signal_number)
 
