@@ -27,7 +27,7 @@ def create_variables():
     """Return the values for the first page's `bash` block."""
 
     def reserve_addresses():
-        return ",".join(f"{site}=127.0.0.1:{reserve_port(16)}" for site in ("eu", "us", "asia"))
+        return ",".join(f"{site}=127.0.0.1:{reserve_port(18)}" for site in ("eu", "us", "asia"))
 
     return {
         **{name: reserve_addresses() for name in ("coordinators", "aggregators", "key_holders")},
