@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from fedlap import failpoints
+from fedlap.aggregation.masking import masked_encoder
 from fedlap.aggregation.masking.masked_format import FULL_TIME_SHARE, MaskedHeader
 from fedlap.aggregation.masking.metadata import UpdateTerms
 from fedlap.aggregator.load import MAX_REQUESTS_PER_CLIENT
@@ -24,6 +25,7 @@ from tests.support.aggregators import (
     start_stalled_upload,
 )
 from tests.support.cluster import create_http_client, wait_until
+from tests.support.forgery import encode_unchecked_words
 
 
 @pytest.fixture(autouse=True)
@@ -58,7 +60,7 @@ async def test_sum_is_exact_for_mixed_widths_over_several_segments(leader):
     )
     seal = await leader.freeze_round(1)
     await leader.select_updates(seal)
-    for range_size in (2**20, 102_400):
+    for range_size in (2**20, 100_002):
         np.testing.assert_array_equal(
             await leader.reduce_sums(seal, range_size), leader.compute_expected_sums(payloads)
         )
@@ -124,13 +126,29 @@ async def test_second_payload_never_replaces_a_complete_one(leader):
     await assert_round_counts(leader, [first])
 
 
+def forge_update(leader, seed, levels):
+    """Return an update with a correct commitment, whose unmasked values are 0 and end with `levels`."""
+    with mock.patch.object(masked_encoder, "seal_envelope", wraps=masked_encoder.seal_envelope) as spy:
+        header = MaskedHeader.parse(leader.create_payload(1, seed))
+    words = np.zeros(header.sum_count, np.int64)
+    words[-len(levels) :] = levels
+    content, digest = spy.call_args.args[0], leader.chain.descriptor_digest
+    return encode_unchecked_words(leader.job.masking, digest, header, content, words)
+
+
 async def test_failure_case_14_huge_update_leaves_the_sum_unchanged(leader):
-    valid, payload = leader.create_payload(1, 0), leader.create_payload(1, 1)
-    await leader.send_upload("valid", 1, valid)
-    huge = payload[:2000] + np.random.default_rng(1).bytes(20_000) + payload[22_000:]
-    reply = await leader.send_upload("client", 1, huge)
-    assert reply.status == "invalid" and reply.reason == "values"
-    assert (await leader.get_status(leader.urls[0])).rounds[0].refusal_counts == {"values": 1}
+    valid, payload = forge_update(leader, 0, [1]), leader.create_payload(1, 1)
+    assert (await leader.send_upload("valid", 1, valid)).status == "received"
+    masking, value_count = leader.job.masking, MaskedHeader.parse(valid).value_word_count
+    huge_payloads = [
+        payload[:2000] + np.random.default_rng(1).bytes(20_000) + payload[22_000:],
+        forge_update(leader, 2, [2 ** (masking.ring_bits - 1)] * 4096),
+        forge_update(leader, 3, [-masking.max_level] * value_count),
+    ]
+    for index, huge in enumerate(huge_payloads):
+        reply = await leader.send_upload(f"client-{index}", 1, huge)
+        assert (reply.status, reply.reason) == ("invalid", "values")
+    assert (await leader.get_status(leader.urls[0])).rounds[0].refusal_counts == {"values": 3}
     await assert_round_counts(leader, [valid])
 
 

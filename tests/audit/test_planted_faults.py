@@ -56,6 +56,21 @@ async def test_double_count_behind_a_correct_contributor_list(tmp_path, monkeypa
     assert_only_violation(tmp_path, "P2", "version 1 is not the sum of its contributors")
 
 
+async def test_aggregator_that_adds_only_the_values_of_an_update_twice(tmp_path, monkeypatch):
+    """The check words stay correct, so the key holders unmask the sum."""
+    fold_updates = MaskedScheme.fold_updates
+
+    def fold_first_twice(scheme, sums, start, payloads, sign=1):
+        fold_updates(scheme, sums, start, payloads, sign)
+        value_start = max(start, FIRST_VALUE_SUM)
+        fold_updates(scheme, sums[value_start - start :], value_start, payloads[:1], sign)
+
+    monkeypatch.setattr(MaskedScheme, "fold_updates", fold_first_twice)
+    async with start_job(tmp_path, replace(SPEC, rounds=1)):
+        pass
+    assert_only_violation(tmp_path, "P2", "version 1 is not the sum of its contributors")
+
+
 async def test_update_with_a_wrong_base(tmp_path, monkeypatch):
     start_honest_round, create_validator = JobState._start_round, MaskedScheme.create_validator
 

@@ -16,12 +16,12 @@ from tests.coordinator.allocation_model import (
     ModelFleet,
 )
 
-SEEDS = range(int(os.environ.get("ALLOCATION_SEED_COUNT", 12)))
+SEEDS = sorted({*range(int(os.environ.get("ALLOCATION_SEED_COUNT", 25))), 26, 90})
 for_each_seed = pytest.mark.parametrize("seed", SEEDS)
 
 PRIORITIES = (0.01, 1, 1, 100)
 LOAD_SECONDS = (5, 5, 20, 75, 200)
-MAX_WAIT_SECONDS = 12 * 3600
+MAX_WAIT_SECONDS = 6 * 3600
 START_SECONDS = 6 * STEP_SECONDS
 """From a submission to the first version, beside a healthy job: a release, two open rounds and a round."""
 

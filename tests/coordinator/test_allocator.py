@@ -10,8 +10,10 @@ from fedlap.coordinator.allocation.rules import AllocationState
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
 from fedlap.protocol.eligibility import AttributeRange
-from tests.coordinator.allocation_model import STEP_SECONDS, ModelFleet
+from tests.coordinator.allocation_model import STEP_SECONDS, TICK_SECONDS, ModelFleet
 from tests.coordinator.test_allocation_progress import START_SECONDS, measure_max_gap, start_background_job
+
+TIMEOUT_SECONDS = 100
 
 
 def count_clients(fleet, seconds):
@@ -22,6 +24,14 @@ def count_clients(fleet, seconds):
 
 def assert_no_round_is_lost(fleet):
     assert not any(job.lost_round_count or job.withdrawn_ids for job in fleet.jobs.values())
+
+
+def has_steady_commits(fleet):
+    """Return whether every job has committed in each of the last 10 periods."""
+    start_time = fleet.now - 10 * STEP_SECONDS
+    return start_time > 0 and all(
+        measure_max_gap(job, start_time) <= STEP_SECONDS + TICK_SECONDS for job in fleet.jobs.values()
+    )
 
 
 def test_sixteen_jobs_fill_their_cohorts_from_idle_clients():
@@ -130,8 +140,52 @@ def test_a_job_commits_although_half_of_the_clients_fail_only_in_it(is_alone):
             fleet.add_job(4, 9)
             fleet.run_for(10)
         faults = {f"client-{index}": "refused_update" for index in indexes}
-        job = fleet.add_job(4, 9, 10, faults=faults, commit_timeout_seconds=100)
-        assert fleet.run_until(lambda job=job: job.is_finished, 3600), indexes
+        fleet.add_job(4, 9, faults=faults, commit_timeout_seconds=TIMEOUT_SECONDS)
+        fleet.run_for(7.5 * TIMEOUT_SECONDS + 10 * STEP_SECONDS)
+        assert has_steady_commits(fleet), indexes
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_two_jobs_keep_their_periods_if_the_clients_that_work_in_each_suffice_for_both_minima(seed):
+    generator = random.Random(seed)
+    min_counts = [generator.randint(2, 6) for _ in range(2)]
+    fleet = ModelFleet(sum(min_counts) + generator.randint(0, 2), generator)
+    client_ids = generator.sample(list(fleet.clients), len(fleet.clients))
+    for min_count in min_counts:
+        reliable_ids, client_ids = client_ids[:min_count], client_ids[min_count:]
+        refused_ids = [key for key in fleet.clients if key not in reliable_ids and generator.random() < 0.6]
+        fleet.add_job(
+            min_count,
+            min_count + generator.randint(0, 6),
+            priority=generator.choice([0.01, 1, 100]),
+            faults=dict.fromkeys(refused_ids, "refused_update"),
+            commit_timeout_seconds=TIMEOUT_SECONDS,
+        )
+        fleet.run_for(generator.randint(1, 30))
+    assert fleet.run_until(lambda: has_steady_commits(fleet), 30 * TIMEOUT_SECONDS)
+    assert not fleet.run_until(lambda: not has_steady_commits(fleet), 15 * TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+@pytest.mark.parametrize("cohort_size", [30, 100])
+def test_a_stalled_job_keeps_another_s_surplus_only_until_its_timeout(is_first, cohort_size):
+    """Each later attempt gets its minimum and its margin, which is 3 or 10 clients."""
+    fleet = ModelFleet(30, random.Random(0))
+    fields = {"faults": dict.fromkeys(fleet.clients, "refused_update"), "priority": 100}
+    for is_stalled in (is_first, not is_first):
+        if is_stalled:
+            stalled = fleet.add_job(5, cohort_size, commit_timeout_seconds=TIMEOUT_SECONDS, **fields)
+        else:
+            healthy = fleet.add_job(10, 20)
+        fleet.run_for(10)
+    fleet.run_for(TIMEOUT_SECONDS + START_SECONDS)
+    version = len(healthy.update_counts)
+    fleet.run_for(10 * TIMEOUT_SECONDS)
+    counts = healthy.update_counts[version:]
+    print(counts)
+    assert len(counts) >= 49 and max(counts) >= 20 and not stalled.commit_times
+    assert min(counts) >= min(20, 30 - 5 - cohort_size // 10)
+    assert not healthy.withdrawn_ids
 
 
 def test_a_client_that_refuses_a_job_is_counted_there_and_offered_to_the_others():

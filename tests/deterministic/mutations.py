@@ -6,7 +6,7 @@ from fedlap.client.state.check_ins import CheckIns
 from fedlap.client.state.job import JobState
 from fedlap.coordinator.allocation.allocator import ClientAllocator
 from fedlap.coordinator.api.operator_api import OperatorApi
-from fedlap.coordinator.commit import preparer
+from fedlap.coordinator.commit import preparer, selection
 from fedlap.key_holder.leader import KeyHolderLeader
 from fedlap.key_holder.ledger import RoundLedger
 from fedlap.key_holder.store import KeyHolderStore
@@ -20,6 +20,12 @@ MUTATIONS = {
     ),
     "commit_without_majority": Mutation(
         Leadership, "write", "await self._store_on_majority(record,", "self.payload = payload; ("
+    ),
+    "sum_omits_a_contributor": Mutation(
+        selection,
+        "assign_contributions",
+        "for contribution in selection:",
+        "for contribution in selection[1:]:",
     ),
     "contributors_omit_a_counted_update": Mutation(
         preparer, "compress_contributors", "for item in contributions", "for item in contributions[1:]"

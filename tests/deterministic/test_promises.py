@@ -215,3 +215,15 @@ def test_check_catches_its_planted_bug(name, promise, run_schedule, settings, mo
     with apply_mutation(MUTATIONS[name]):
         violations = run_simulation(run_schedule, 0, settings).checker.violations
     assert violations and violations[0][0] == promise, violations
+
+
+def test_sum_that_omits_a_contributor_is_never_unmasked_or_announced():
+    async def run_schedule(cluster):
+        await cluster.start()
+        await asyncio.sleep(20.0)
+
+    assert run_simulation(run_schedule, 0, TWO_ROUNDS).checker.get_announced_version() == 2
+    with apply_mutation(MUTATIONS["sum_omits_a_contributor"]):
+        cluster = run_simulation(run_schedule, 0, TWO_ROUNDS)
+    print(*cluster.log_lines[-12:], sep="\n")
+    assert not cluster.checker.violations and cluster.checker.get_announced_version() == 0

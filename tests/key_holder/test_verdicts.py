@@ -17,7 +17,7 @@ PARAMETER_COUNT = 2**14
 ZEROS = np.zeros(PARAMETER_COUNT, np.float32)
 
 
-@pytest.fixture(params=[8, "inf"], ids="epsilon {}".format)
+@pytest.fixture(params=[8, 100, "inf"], ids="epsilon {}".format)
 async def holders(request):
     policy = PrivacyPolicy(min_sum_size=2, max_epsilon=request.param)
     async with run_key_holders(policy, parameter_count=PARAMETER_COUNT) as holders:
