@@ -167,14 +167,12 @@ def test_two_jobs_keep_their_periods_if_the_clients_that_work_in_each_suffice_fo
 
 
 @pytest.mark.parametrize("is_first", [False, True])
-@pytest.mark.parametrize("cohort_size", [30, 100])
-def test_a_stalled_job_keeps_another_s_surplus_only_until_its_timeout(is_first, cohort_size):
-    """Each later attempt gets its minimum and its margin, which is 3 or 10 clients."""
+def test_a_stalled_job_keeps_another_s_surplus_only_until_its_timeout(is_first):
     fleet = ModelFleet(30, random.Random(0))
     fields = {"faults": dict.fromkeys(fleet.clients, "refused_update"), "priority": 100}
     for is_stalled in (is_first, not is_first):
         if is_stalled:
-            stalled = fleet.add_job(5, cohort_size, commit_timeout_seconds=TIMEOUT_SECONDS, **fields)
+            stalled = fleet.add_job(5, 100, commit_timeout_seconds=TIMEOUT_SECONDS, **fields)
         else:
             healthy = fleet.add_job(10, 20)
         fleet.run_for(10)
@@ -182,10 +180,8 @@ def test_a_stalled_job_keeps_another_s_surplus_only_until_its_timeout(is_first, 
     version = len(healthy.update_counts)
     fleet.run_for(10 * TIMEOUT_SECONDS)
     counts = healthy.update_counts[version:]
-    print(counts)
-    assert len(counts) >= 49 and max(counts) >= 20 and not stalled.commit_times
-    assert min(counts) >= min(20, 30 - 5 - cohort_size // 10)
-    assert not healthy.withdrawn_ids
+    assert len(counts) >= 49 and min(counts) >= 20
+    assert not stalled.commit_times and not healthy.withdrawn_ids
 
 
 def test_a_client_that_refuses_a_job_is_counted_there_and_offered_to_the_others():

@@ -225,5 +225,5 @@ def test_sum_that_omits_a_contributor_is_never_unmasked_or_announced():
     assert run_simulation(run_schedule, 0, TWO_ROUNDS).checker.get_announced_version() == 2
     with apply_mutation(MUTATIONS["sum_omits_a_contributor"]):
         cluster = run_simulation(run_schedule, 0, TWO_ROUNDS)
-    print(*cluster.log_lines[-12:], sep="\n")
+    assert any("check_digest shows" in line for line in cluster.log_lines)
     assert not cluster.checker.violations and cluster.checker.get_announced_version() == 0

@@ -59,7 +59,9 @@ class Claim:
 
     @property
     def margin_count(self) -> int:
-        return int(_MARGIN_SHARE * self.cohort_size)
+        """After a timeout it is at most that of a cohort whose half is the minimum, as by default."""
+        size = min(self.cohort_size, 2 * self.min_count) if self.timeout_count else self.cohort_size
+        return int(_MARGIN_SHARE * size)
 
     @property
     def missing_count(self) -> int:
