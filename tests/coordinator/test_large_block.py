@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from fedlap.aggregation.sizing import planning
 from fedlap.client import events
 from fedlap.client.trainer import RoundResult
 from fedlap.protocol.job import JobSpec
@@ -10,7 +9,8 @@ from tests.support.clients import Device, run_devices
 from tests.support.cluster import run_cluster
 from tests.support.trainer import TinyTrainer, submit_tiny_job
 
-PARAMETER_COUNT = 100_000_000
+PARAMETER_COUNT = 101_000_000
+"""An update has whole stripes, so upload_bits = 16 gives slightly under 2 bytes per parameter."""
 
 
 class ConstantTrainer(TinyTrainer):
@@ -27,8 +27,6 @@ class ConstantTrainer(TinyTrainer):
 async def test_failure_case_01_a_200_mb_block_travels_both_ways(tmp_path, monkeypatch):
     # The trainer takes no time, so the clients would choose the fewest stripes.
     monkeypatch.setattr("fedlap.aggregation.masking.masked._MAX_WIDTH_COUNT", 1)
-    # A cohort of 2 would get a ring of 12 bits, and upload only 150 MB.
-    monkeypatch.delitem(planning._MIN_CLIP_LEVELS, 12)
     spec = JobSpec(rounds=1, clients_per_round=2, overlap=False, upload_bits=16, download="raw")
     async with run_cluster(tmp_path / "cluster", 1, 1) as cluster:
         model = await submit_tiny_job(
@@ -43,7 +41,7 @@ async def test_failure_case_01_a_200_mb_block_travels_both_ways(tmp_path, monkey
     for device in devices:
         final_digests = device.list_events(events.ManifestVerified)[-1].manifest.blocks
         assert device.get_trainer_checksums() == final_digests != model.block_digests
-        assert device.list_events(events.UpdateEncoded)[0].update.payload.size_bytes > 2 * PARAMETER_COUNT
+        assert device.list_events(events.UpdateEncoded)[0].update.payload.size_bytes > 200_000_000
         assert (
             sum(event.size_bytes for event in device.list_events(events.DownloadEnded)) >= 4 * PARAMETER_COUNT
         )
