@@ -34,3 +34,19 @@ async def test_budgets_after_a_slow_refresh_show_their_age_and_follow_a_submissi
     leader.store.state = ServiceState(jobs=(create_job()[1],))
 
     assert (await get_view()).rows == [[1]]
+
+
+async def test_an_outage_that_prolongs_several_refreshes_does_not_delay_the_next(monkeypatch):
+    async def fetch_budgets(leader):
+        clock.now += durations.pop(0)
+        return Mock(describe_limits=lambda: "Limit.", create_table=list)
+
+    clock, cache, durations = SimpleNamespace(now=0.0), budgets.BudgetCache(), [0.01, 6, 6, 6, 0.01]
+    leader = SimpleNamespace(store=SimpleNamespace(state=ServiceState()))
+    monkeypatch.setattr(budgets, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(budgets, "fetch_budgets", fetch_budgets)
+    for _ in range(5):
+        cache.get_view(leader)
+        await asyncio.sleep(0)
+        clock.now += 5.5
+    assert not durations

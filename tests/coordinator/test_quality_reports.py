@@ -13,6 +13,7 @@ from fedlap.cli.display import format_jobs, format_status
 from fedlap.cli.watch import follow_job
 from fedlap.coordinator.dashboard.job_view import create_job_view
 from fedlap.coordinator.feedback.quality import assess_quality
+from fedlap.coordinator.problems.job import find_quality_problem
 from fedlap.operations.cluster.diagnosis import diagnose_cluster, format_report
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.evaluation import get_measured_evaluation
@@ -162,3 +163,17 @@ def test_a_gain_clip_that_disables_the_pause_is_refused():
 def test_the_planned_gain_clip_exceeds_the_margin_of_the_pause():
     job = MaskedJob(clients_per_round=5, privacy_epsilon=8, divergence_factor=2.0)
     assert job.masking.gain_clip >= 2 * math.log(2.0)
+
+
+@pytest.mark.parametrize(("client_count", "is_hidden"), [(20, True), (2000, False)])
+def test_a_private_job_that_is_too_small_to_show_its_work_says_so(client_count, is_hidden):
+    policy = PrivacyPolicy(min_sum_size=2, max_epsilon=8)
+    settings = {"clients_per_round": client_count, "fleet_size": client_count, "privacy_epsilon": 8}
+    job = MaskedJob(10**6, policy, rounds=24, **settings).descriptor
+    for share in (0.0, 1.0)[: 1 if is_hidden else 2]:
+        history = create_history(job, lambda _: [None] * client_count, step_share=share, token_share=share)
+        status = create_status(job, history)
+        notice = find_quality_problem(status)
+        expected_code = "work_unverified" if is_hidden else None if share else "updates_failing"
+        assert (notice and notice.code) == expected_code
+        assert ("would go unnoticed" in format_status(status)) == is_hidden

@@ -42,7 +42,11 @@ LOSS_REASONS = {
     "outage": LossReason("counted", "cannot deliver, because servers are unavailable"),
     "credential_refused": LossReason("counted", "have a credential that the key holders refuse", True),
     "dropped_out": LossReason("counted", "stopped checking in during a round (crash or lost link)", True),
-    "no_update": LossReason("counted", "delivered no valid update in time (hung or slow trainer)", True),
+    "no_update": LossReason(
+        "counted",
+        "delivered no valid update in time (failing, hung or slow trainer, or blocked upload)",
+        True,
+    ),
 }
 """By reason code."""
 

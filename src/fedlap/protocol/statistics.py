@@ -132,6 +132,10 @@ class ComparisonResult(msgspec.Struct, frozen=True, kw_only=True):
         ]
 
 
+UNVERIFIED_WORK = "the noise hides whether the clients' trainers work, so failing ones would go unnoticed"
+"""A clause of JobQuality.limitation."""
+
+
 class JobQuality(Message, frozen=True, kw_only=True):
     """What the evaluations up to a job's latest commit show."""
 

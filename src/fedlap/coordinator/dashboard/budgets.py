@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import deque
 
 import msgspec
 
@@ -12,8 +13,8 @@ from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.errors import FedlapError
 
 _MIN_REFRESH_SECONDS = 5.0
-# The interval between two refreshes, over the shorter duration of the last two. An outage prolongs only one.
-_REFRESH_FACTOR = 20
+# The interval between two refreshes, over the shortest duration of the last few, which an outage spares.
+_REFRESH_FACTOR, _TIMED_REFRESH_COUNT = 20, 8
 _MAX_AGE_SECONDS = 60.0
 
 
@@ -29,7 +30,7 @@ class BudgetCache:
         self._job_phases: list[tuple[str, str]] = []
         """At the start of the latest refresh. Another job or phase changes the reservations."""
         self._task: asyncio.Task[None] | None = None
-        self._last_duration_seconds = 0.0
+        self._durations_seconds: deque[float] = deque(maxlen=_TIMED_REFRESH_COUNT)
 
     def get_view(self, leader: Leader) -> BudgetView | None:
         """Return the latest result with its age, unless it is outdated. Start a refresh if one is due."""
@@ -52,6 +53,6 @@ class BudgetCache:
             return
         self._view, now = BudgetView(budgets.describe_limits(), budgets.create_table()), time.monotonic()
         self._fetched_at = start_time
-        duration_seconds = min(now - start_time, self._last_duration_seconds)
+        duration_seconds = min(now - start_time, min(self._durations_seconds, default=0.0))
         self._refresh_at = now + max(_MIN_REFRESH_SECONDS, _REFRESH_FACTOR * duration_seconds)
-        self._last_duration_seconds = now - start_time
+        self._durations_seconds.append(now - start_time)

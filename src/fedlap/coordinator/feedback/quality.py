@@ -22,7 +22,7 @@ from fedlap.coordinator.feedback.windows import (
 from fedlap.protocol.evaluation import compute_evaluation_interval, may_hold_earlier_differences
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.operator_messages import LossDetail, RoundSummary
-from fedlap.protocol.statistics import Estimate, JobQuality, RoundStatistics
+from fedlap.protocol.statistics import UNVERIFIED_WORK, Estimate, JobQuality, RoundStatistics
 
 # A noisy share with a larger standard error says too little to be shown.
 _MAX_SHARE_ERROR = 0.1
@@ -30,6 +30,8 @@ _MAX_SHARE_ERROR = 0.1
 _TARGET_WORK_ERROR = 0.01
 _WORK_ERRORS = 3.0
 _MAX_WARNED_WORK_SHARE = 0.5
+# Before this many rounds, even a job of a sufficient size may not show its work.
+_MIN_HIDDEN_ROUNDS = 4
 
 
 def estimate_work_share(rounds: Sequence[RoundStatistics], name: ShareName) -> Estimate | None:
@@ -93,6 +95,8 @@ def assess_quality(
     # In a later "recent" evaluation, a client may have replaced version 0 with another reference.
     first = [item for item in rounds if item.evaluation and item.evaluation.candidate_version == 1]
     warnings = _describe_missing_work(rounds), _describe_diverged_clients(job, history)
+    if warnings[0] is None and _is_work_hidden(rounds):
+        limitation += f"; {UNVERIFIED_WORK}"
     return JobQuality(
         gain=find_latest_gain(select_kind(rounds, "total") or first),
         divergence=_find_diverged_majority(history[max(accepted_version, len(history) - MAX_POOLED_ROUNDS) :])
@@ -159,6 +163,15 @@ def _describe_missing_work(rounds: Sequence[RoundStatistics]) -> str | None:
         max_share = max(share.value, 0) + _WORK_ERRORS * share.error
         bound = f"real examples filled at most {max_share:.0%} of the recent token budget"
     return f"the updates hold no measurable work: {bound}"
+
+
+def _is_work_hidden(rounds: Sequence[RoundStatistics]) -> bool:
+    """Return whether the pooled rounds are within _WORK_ERRORS standard errors of holding no work at all."""
+    if len(rounds) < _MIN_HIDDEN_ROUNDS:
+        return False
+    pool = PooledStatistics(rounds[-MAX_POOLED_ROUNDS:])
+    shares = [item for item in (pool.estimate_share("step_share"), pool.estimate_training_share()) if item]
+    return bool(shares) and all(item.error and item.value <= _WORK_ERRORS * item.error for item in shares)
 
 
 def _is_near_zero(share: Estimate, max_share: float) -> bool:

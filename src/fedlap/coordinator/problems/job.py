@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from fedlap.coordinator.problems.problem import Problem, halts_job
 from fedlap.coordinator.progress import format_duration
 from fedlap.protocol.operator_messages import JobStatus
+from fedlap.protocol.statistics import UNVERIFIED_WORK
 
 _OUTAGE_CODES = ("no_aggregator", "no_key_holder", "aggregators_full")
 _DELIVERY_CODES = ("below_min_updates", "training", "small_cohort", "uploading")
@@ -37,6 +38,8 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
     fix = _FIXES.get(job.reason_code, _DEFAULT_FIX)
     if job.progress.lacks_clients:
         fix = "Start more clients, and check that they reach the aggregators. See `fedlap job status`."
+        if job.spec.eligibility:
+            fix = f"Check the eligibility in `fedlap fleet funnel {job.job_id}`. If it is right: {fix}"
     if node_problems:
         fix = f"Resolve the other problems first. If the job still waits: {fix}"
     if job.reason_code in _OUTAGE_CODES:
@@ -62,7 +65,10 @@ def find_client_problem(job: JobStatus) -> Problem | None:
 
 def find_quality_problem(job: JobStatus) -> Problem | None:
     if job.quality.warning is None:
-        return None
+        if UNVERIFIED_WORK not in (job.quality.limitation or ""):
+            return None
+        fix = "Check the clients' logs. A higher clients_per_round or privacy_epsilon would show their work."
+        return Problem("work_unverified", None, f"Job {job.job_id}: {UNVERIFIED_WORK}.", fix, job.job_id)
     fix = (
         "Check the clients' logs, trainers and chats. If the trainers fail, "
         f"`fedlap job pause {job.job_id}` saves a private job's budget."

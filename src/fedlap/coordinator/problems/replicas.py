@@ -153,7 +153,7 @@ def _describe_restarts(reports: Sequence[ReplicaReport], missing_id: str, wordin
         and not list_unsafe_restart_ids(reports)
     ):
         has_spare_voter = len(list_voters(reports)) > len(reports) // 2 + 1
-        pause_text = "" if has_spare_voter else " Commits pause while one is down."
+        pause_text = "" if has_spare_voter else " Commits continue, but pause during such a restart."
         return f"It is excluded, so the other {wording.noun}s can restart one at a time.{pause_text}"
     return f"Stop no other {wording.noun} until it is back, or status shows that a restart is safe."
 
