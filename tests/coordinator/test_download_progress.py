@@ -3,6 +3,7 @@
 import pytest
 
 from fedlap.aggregation.fleet.fleet_sample import FleetSample
+from fedlap.coordinator.scheduling.client_table import ClientState
 from fedlap.coordinator.scheduling.invitations import Invitations
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn
@@ -16,7 +17,7 @@ def is_ever_stalled(field, byte_counts):
     invitations = Invitations(*create_job(), 0.0, FleetSample())
     for now, count in enumerate(byte_counts):
         invitations.record_reports([ClientReport("phone", CheckIn("job", 0, **{field: count}))], now)
-        if invitations.classify_clients(0.0, now).stalled:
+        if ClientState.STALLED in invitations.classify_clients(0.0, now):
             return True
     return False
 

@@ -9,7 +9,9 @@ from fedlap.aggregation.fleet.fleet_sample import ALL_JOBS, FleetSample
 from fedlap.cli.display import format_status
 from fedlap.cli.fleet import format_funnel
 from fedlap.coordinator.funnel.census import CensusEntry, classify_fleet, classify_known_clients
+from fedlap.coordinator.funnel.outcomes import ClientOutcomes
 from fedlap.coordinator.funnel.summary import FailureSummaries, create_funnel, summarise_failures
+from fedlap.coordinator.scheduling.scheduler import Scheduler
 from fedlap.protocol.announcements import ClientReport
 from fedlap.protocol.device_messages import CheckIn, JobRefusal
 from fedlap.protocol.fleet_messages import ClientContact
@@ -25,7 +27,7 @@ def record_reports(fleet, reports):
 
 
 def summarise_refusals(fleet):
-    entries = classify_known_clients("job", fleet, None).values()
+    entries, _ = classify_known_clients("job", fleet, None)
     return summarise_failures(entries, fleet.present.estimate_count())[0]
 
 
@@ -136,7 +138,8 @@ def test_a_large_fleet_has_estimates_and_a_rare_failure_is_exact_in_the_first_co
 )
 def test_only_a_large_summary_is_reused_and_only_briefly(client_count, expected_counts):
     fleet, summaries, runner = FleetSample(), FailureSummaries(), Mock(job_id="job")
-    runner.outcomes.classify_clients.return_value = ()
+    runner.scheduler = Scheduler(*create_job(), 0.0)
+    runner.outcomes = ClientOutcomes(runner.scheduler.invitations)
     check_in, counts = CheckIn("job", has_examples=False), []
     record_reports(fleet, [ClientReport(str(index), check_in) for index in range(client_count)])
     for now in (0.0, 0.5, 1.0):

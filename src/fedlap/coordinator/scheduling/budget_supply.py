@@ -21,8 +21,8 @@ from fedlap.protocol.privacy import BudgetReport
 _DEVIATION_COUNT = 2.0
 # With fewer eligible clients in the sample of a large fleet, their rate of arrival is unknown.
 _MIN_SAMPLED_COUNT = 64
-# Reading takes a few microseconds per sampled client, and every job does it.
-_REFRESH_SECONDS_PER_CLIENT = 0.01
+# Reading takes a few microseconds per sampled client, so a sample above that size is read only this often.
+_LARGE_SAMPLE_SIZE, _LARGE_REFRESH_SECONDS = 1000, 20.0
 
 
 def _count_usable_rounds(affordable_count: int, round_count: int) -> float:
@@ -55,9 +55,10 @@ class BudgetSupply:
         self.read_sample()
 
     def refresh_estimates(self, now: float) -> None:
-        """After the first cohort, a larger sample is read less often. Each commit reads it anyway."""
+        """After the first cohort, a large sample is read less often. Each commit reads it anyway."""
         sample_size = len(self._get_measured_clients().values) + len(self._fleet.present.values)
-        if not self._member_ids or now >= self._refreshed_at + _REFRESH_SECONDS_PER_CLIENT * sample_size:
+        is_due = now >= self._refreshed_at + _LARGE_REFRESH_SECONDS
+        if is_due or sample_size <= _LARGE_SAMPLE_SIZE or not self._member_ids:
             self._refreshed_at = now
             self.read_sample()
 
