@@ -118,10 +118,13 @@ def test_a_job_with_one_client_more_than_its_smallest_cohort_finishes_or_spends_
     assert service.job.latest_version in (0, 24)
 
 
-def run_partial_fleet(rounds, block_count, population, present_count, cohort_size, min_updates, **fleet):
+def run_partial_fleet(
+    rounds, block_count, population, present_count, cohort_size, min_updates, seed=1, **fleet
+):
     random.seed(1)
     scenario = Scenario(
         rounds=rounds,
+        seed=seed,
         model=ModelTable(block_count=block_count, block_parameters=100_000),
         fleet=FleetTable(population=population, clients_per_round=cohort_size, train_seconds=12.0, **fleet),
         job={"fleet_size": None, "min_updates": min_updates},
@@ -172,7 +175,8 @@ def test_budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reserve has no margin for later dropouts")
 def test_budget_is_left_for_the_last_round_after_repeated_dropouts():
-    assert run_partial_fleet(8, 2, 260, 20, 13, 6, dropout_fraction=0.06).job.phase == "finished"
+    for seed in range(1, 13):
+        assert run_partial_fleet(8, 2, 260, 20, 13, 6, seed, dropout_fraction=0.06).job.phase == "finished"
 
 
 def test_the_budgets_limit_round_2_before_the_first_plan():
@@ -273,10 +277,12 @@ def test_failovers_do_not_lift_the_cohort_limit_of_a_fleet_that_barely_pays_for_
     assert max(item.assigned_count for item in service.job.history[4:30]) < 16
 
 
-def test_refused_credentials_lower_the_cohort_limit(monkeypatch):
+def run_refused_fleet(monkeypatch, seed):
+    """Of 100 clients, the key holders refuse 56 from round 3 on. Return the number of rounds committed."""
     random.seed(1)
     scenario = Scenario(
         rounds=60,
+        seed=seed,
         model=ModelTable(block_count=4, block_parameters=100_000),
         fleet=FleetTable(population=200, clients_per_round=20, train_seconds=12.0),
         job={"fleet_size": None},
@@ -308,8 +314,15 @@ def test_refused_credentials_lower_the_cohort_limit(monkeypatch):
     for client in list(service.clients.values())[100:]:
         client.stop_process(1e9)
     service.run_job()
-    assert service.job.phase == "finished"
+    monkeypatch.undo()
     assert f"refuse the credentials of {len(refused_ids)} clients" in service.scheduler.reason.message
+    return service.job.latest_version
+
+
+def test_refused_credentials_lower_the_cohort_limit(monkeypatch):
+    versions = [run_refused_fleet(monkeypatch, seed) for seed in range(1, 9)]
+    # Without that limit the job stops near version 40. The last rounds have no margin.
+    assert min(versions) >= 57 and versions.count(60) > len(versions) / 2
 
 
 @pytest.mark.parametrize("seed", range(3))

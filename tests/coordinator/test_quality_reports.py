@@ -37,10 +37,13 @@ def create_status(job, history):
 
 def test_a_private_job_whose_updates_hold_no_work_warns_early():
     job = MaskedJob(10**6, PrivacyPolicy(min_sum_size=25), rounds=30, clients_per_round=75, fleet_size=90)
-    history = create_history(job.descriptor, lambda number: [None] * 75)
-    for round_count in range(10, 31):
-        status = create_status(job.descriptor, history[:round_count])
-        assert "the updates hold no measurable work" in format_status(status)
+    histories = [create_history(job.descriptor, lambda number: [None] * 75, seed=seed) for seed in range(12)]
+    statuses = [create_status(job.descriptor, item[:count]) for item in histories for count in range(10, 31)]
+    # After 10 rounds the noise still prevents a third of the warnings. The status must then say so.
+    assert all(map(find_quality_problem, statuses))
+    warning_count = sum("the updates hold no measurable work" in format_status(item) for item in statuses)
+    assert warning_count >= 0.8 * len(statuses)
+    status = create_status(job.descriptor, histories[0])
     view = create_job_view(status, 0)
     assert view.needs_attention and view.answers["quality"].level == "warning"
     assert "no measurable work" in view.answers["quality"].detail
