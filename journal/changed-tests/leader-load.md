@@ -23,5 +23,5 @@ They began to fail with job format 7 (aff3b869), before the columns. That commit
 | Test | Before | Now | Evidence |
 |---|---|---|---|
 | `test_refused_credentials_lower_the_cohort_limit` | Seed 1 finishes its 60 rounds | Eight seeds reach version 57, and most finish. **Weaker for seed 1,** which stops at 58 | 3 of 12 seeds did not finish before that commit, and 2 of 12 after. It is the known lack of a margin in the last rounds. With the limit disabled, all eight stop at 37 to 42 |
-| `test_budget_is_left_for_the_last_round_after_repeated_dropouts`, an expected failure | Seed 1 finishes | Twelve seeds finish | Seed 1 now finishes, although nothing was fixed |
+| `test_budget_is_left_for_the_last_round_after_repeated_dropouts`, an expected failure | Seed 1 finishes | Sixty seeds finish | Seed 1 now finishes, although nothing was fixed: 2 of 60 stopped early before that commit, and 1 after |
 | `test_a_private_job_whose_updates_hold_no_work_warns_early` | Seed 0 warns in rounds 10 to 30 | Twelve seeds have a notice in each of those rounds, and 80% of them are the warning. **Weaker for seed 0,** which lacks the warning in three rounds | At round 10 the standard error is 0.146, and a warning needs an estimate below 0.06: a chance of two thirds. The other notice says that the noise hides the work |

@@ -175,7 +175,7 @@ def test_budget_is_left_for_the_last_round_if_it_pays_for_all_rounds_but_one():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reserve has no margin for later dropouts")
 def test_budget_is_left_for_the_last_round_after_repeated_dropouts():
-    for seed in range(1, 13):
+    for seed in range(1, 61):
         assert run_partial_fleet(8, 2, 260, 20, 13, 6, seed, dropout_fraction=0.06).job.phase == "finished"
 
 
