@@ -23,7 +23,7 @@ SDK_SOURCES := $(shell find sdk -name '*.cpp' -o -name '*.h')
 SDK_BUILD := build/sdk
 SDK_PRESETS := gcc clang-sanitised gcc-aarch64 clang-aarch64
 SDK_FIXTURES := $(basename $(notdir $(wildcard tests/sdk/fixtures/*.py)))
-KOTLIN_SOURCES := $(wildcard sdk/kotlin/library/*.kt sdk/kotlin/command/*.kt)
+KOTLIN_SOURCES := $(wildcard sdk/kotlin/library/*.kt sdk/kotlin/command/*.kt sdk/kotlin/tests/*.kt)
 KOTLIN_CLASS_PATH := /usr/share/java/okhttp.jar:/usr/share/java/okio.jar:/usr/share/java/com.android.json.jar
 JVM_PACKAGE = $(shell dpkg-query --show --showformat='$${Depends}' default-jre-headless | grep -o 'openjdk-[0-9]*-jre-headless')
 CORE_COUNT := $(shell nproc)

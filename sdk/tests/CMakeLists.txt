@@ -46,5 +46,7 @@ if(NOT FEDLAP_SDK_SANITISE)
   set(delta ${fixture_directory}/delta)
   add_test(NAME kotlin COMMAND sh -c "rm -f model.gguf && ${PROJECT_SOURCE_DIR}/kotlin/run-command ${preset} apply \
     ${delta}/base.gguf ${delta}/valid.delta model.gguf ${delta}/authorities.pem && cmp model.gguf ${delta}/model.gguf")
-  set_tests_properties(kotlin PROPERTIES FAIL_REGULAR_EXPRESSION "WARNING")
+  add_test(NAME kotlin-library COMMAND ${PROJECT_SOURCE_DIR}/kotlin/run-command ${preset})
+  set_tests_properties(kotlin-library PROPERTIES ENVIRONMENT FEDLAP_MAIN_CLASS=fedlap.tests.LibraryTestsKt)
+  set_tests_properties(kotlin kotlin-library PROPERTIES FAIL_REGULAR_EXPRESSION "WARNING")
 endif()

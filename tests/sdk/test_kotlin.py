@@ -4,6 +4,8 @@ import contextlib
 import socket
 import ssl
 import subprocess
+import sys
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -12,7 +14,14 @@ from fedlap.protocol.encoding import encode_message
 from fedlap.security.certificates import create_certificate_authority, issue_certificate
 from fedlap.transport.config import write_access_profile
 from tests.engine import test_cluster as engine_cluster
-from tests.sdk.test_cluster import REPOSITORY_DIRECTORY, NativeClients, list_events, submit_job
+from tests.issuer.fleet import SERVICE, Fleet
+from tests.sdk.test_cluster import (
+    ATTESTATION_SCRIPT,
+    REPOSITORY_DIRECTORY,
+    NativeClients,
+    list_events,
+    submit_job,
+)
 from tests.support.cluster import wait_until
 from tests.training.test_job_commands import run_command
 
@@ -33,9 +42,9 @@ def build_libraries():
     subprocess.run(["flock", "sdk", "sh", "-c", " && ".join(commands)], cwd=REPOSITORY_DIRECTORY, check=True)
 
 
-def start_client(clients, preset, profile):
+def start_client(clients, preset, configuration, *options):
     """The client's name is its preset. A warning of -Xcheck:jni would make its log invalid JSON."""
-    Path(f"{preset}.json").write_bytes(encode_message({"profile": profile}))
+    Path(f"{preset}.json").write_bytes(encode_message(configuration))
     command = [
         COMMAND,
         preset,
@@ -45,6 +54,7 @@ def start_client(clients, preset, profile):
         "chats.jsonl",
         "--stop-after-job",
         "--threads=2",
+        *options,
     ]
     with open(f"{preset}.log", "a") as log_file:
         clients.processes[preset] = process = clients.enter_context(
@@ -64,7 +74,7 @@ async def test_private_job_with_a_python_client_and_a_killed_leader_gives_a_delt
     with NativeClients(None) as clients:
         clients.processes["small"] = engine_cluster.start_client(clients, "small")
         for preset in PRESETS:
-            start_client(clients, preset, profiles[preset])
+            start_client(clients, preset, {"profile": profiles[preset]})
         await wait_until(has_committed_round, 200)
         cluster.kill_node(leader_id := await cluster.find_leader_id())
         cluster.start_node(leader_id)
@@ -94,6 +104,27 @@ async def test_private_job_with_a_python_client_and_a_killed_leader_gives_a_delt
     assert (refusal.returncode, "base_path is not the file" in refusal.stderr) == (1, True)
 
 
+async def test_device_enrols_through_its_attestation_callback(cluster):
+    fleet = Fleet(cluster.directory)
+    cluster.start_node("issuer")
+    await wait_until(fleet.has_issuer_started)
+    Path("service.pem").write_text(SERVICE.key.private)
+    Path("chats.jsonl").touch()
+    Path("phone.py").write_text(f"#!{sys.executable}{ATTESTATION_SCRIPT}")
+    Path("phone.py").chmod(0o700)
+
+    with NativeClients(None) as clients:
+        start_client(
+            clients,
+            "gcc",
+            {"bootstrap": tomllib.loads(fleet.bootstrap_path.read_text())},
+            "--attest=./phone.py",
+        )
+        await wait_until(lambda: list_events("gcc", "enrolled"), 120)
+
+    assert (await fleet.get_status()).device_count == 1
+
+
 @pytest.fixture
 def accept_connection(tmp_path, monkeypatch):
     """Start a client. Return a function that accepts its next connection, with a certificate for `host`."""
@@ -112,16 +143,8 @@ def accept_connection(tmp_path, monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as listener, NativeClients(None) as clients:
         listener.settimeout(120)
         url = f"https://127.0.0.1:{listener.getsockname()[1]}"
-        start_client(
-            clients,
-            "gcc",
-            {
-                "coordinator_urls": [url],
-                "ca_certificate": authority.public,
-                "token": TOKEN,
-                "privacy": {"credential": TOKEN},
-            },
-        )
+        profile = {"coordinator_urls": [url], "ca_certificate": authority.public, "token": TOKEN}
+        start_client(clients, "gcc", {"profile": profile | {"privacy": {"credential": TOKEN}}})
         yield accept_with_certificate
 
 

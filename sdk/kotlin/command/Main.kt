@@ -11,8 +11,10 @@ import kotlin.system.exitProcess
 import org.json.JSONException
 import org.json.JSONObject
 
-private const val USAGE = """usage: run DIRECTORY CONFIGURATION_JSON CHATS_JSONL [--stop-after-job] [--threads=COUNT]
-       apply BASE_GGUF DELTA OUTPUT_GGUF AUTHORITIES_PEM"""
+private const val USAGE =
+    """usage: run DIRECTORY CONFIGURATION_JSON CHATS_JSONL [--stop-after-job] [--threads=COUNT] [--attest=PROGRAM]
+       apply BASE_GGUF DELTA OUTPUT_GGUF AUTHORITIES_PEM
+A bootstrap needs PROGRAM, which gets the statement and its digest, and prints the attestation as JSON."""
 
 /** Each line of the file is a chat. */
 private class FileSnapshot(file: File) : ChatSnapshot {
@@ -21,18 +23,32 @@ private class FileSnapshot(file: File) : ChatSnapshot {
     override fun readChat(index: Int) = lines[index]
 }
 
+private fun runAttestation(program: String, statement: String, statementDigest: String): JSONObject {
+    val process = ProcessBuilder(program, statement, statementDigest)
+        .redirectError(ProcessBuilder.Redirect.INHERIT).start()
+    val output = process.inputStream.reader().use { it.readText() }
+    check(process.waitFor() == 0) { "$program exited with status ${process.exitValue()}" }
+    return JSONObject(output)
+}
+
 /** Prints each event as one line of JSON. */
 private fun runClient(paths: List<File>, options: List<String>) {
     val (directory, configurationFile, chatFile) = paths
     var conditions = Conditions()
+    var attestDevice: ((String, String) -> JSONObject)? = null
     for (option in options - "--stop-after-job") {
-        val threadCount = requireNotNull(option.removePrefix("--threads=").toIntOrNull()) { USAGE }
-        conditions = conditions.copy(threadCount = threadCount)
+        val value = option.substringAfter("=")
+        when (option.removeSuffix(value)) {
+            "--threads=" -> conditions = Conditions(threadCount = requireNotNull(value.toIntOrNull()) { USAGE })
+            "--attest=" -> attestDevice = { statement, digest -> runAttestation(value, statement, digest) }
+            else -> throw IllegalArgumentException(USAGE)
+        }
     }
     require(chatFile.isFile) { "the chat file $chatFile does not exist" }
     var isFinished = false
     lateinit var client: FedlapClient
-    client = FedlapClient(directory, JSONObject(configurationFile.readText()), { FileSnapshot(chatFile) }, onEvent = {
+    val configuration = JSONObject(configurationFile.readText())
+    client = FedlapClient(directory, configuration, { FileSnapshot(chatFile) }, attestDevice, onEvent = {
         println(it)
         if (it.getString("type") == "job_ended" && "--stop-after-job" in options) {
             isFinished = true

@@ -12,7 +12,8 @@ fun applyDelta(
     base: File, delta: File, output: File, authoritiesPem: String, receivedAt: Instant = Instant.now()
 ): DeltaOrigin {
     val (basePath, deltaPath, outputPath) = listOf(base, delta, output).map(::encodePath)
-    val origin = Native.applyDelta(basePath, deltaPath, outputPath, authoritiesPem.toByteArray(), receivedAt.epochSecond)
+    val origin =
+        Native.applyDelta(basePath, deltaPath, outputPath, authoritiesPem.toByteArray(), receivedAt.epochSecond)
     val (jobId, version, roundCount) = String(origin).split(" ")
     return DeltaOrigin(jobId, version.toInt(), roundCount.toInt())
 }

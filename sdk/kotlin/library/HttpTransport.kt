@@ -39,7 +39,8 @@ internal class HttpTransport(private val exchanges: HttpExchanges) : AutoCloseab
                 request.addHeader(line.substringBefore(": "), line.substringAfter(": "))
             }
             if (tls.isIdle) request.header("Connection", "close")
-            val call = clients.getOrPut(tls) { tls.configureClient(baseClient.newBuilder()).build() }.newCall(request.build())
+            val client = clients.getOrPut(tls) { tls.configureClient(baseClient.newBuilder()).build() }
+            val call = client.newCall(request.build())
             calls[id] = call
             executor.execute { runCall(id, call) }
         } catch (error: Exception) {

@@ -40,7 +40,8 @@ private fun createTrustManager(store: KeyStore?): X509TrustManager {
 private class IdleSocketFactory(private val factory: SSLSocketFactory) : SSLSocketFactory() {
     override fun createSocket(socket: Socket, host: String, port: Int, autoClose: Boolean): Socket {
         val tlsSocket = factory.createSocket(socket, host, port, autoClose) as SSLSocket
-        tlsSocket.sslParameters = tlsSocket.sslParameters.apply { applicationProtocols = arrayOf("fedlap-idle", "http/1.1") }
+        val protocols = arrayOf("fedlap-idle", "http/1.1")
+        tlsSocket.sslParameters = tlsSocket.sslParameters.apply { applicationProtocols = protocols }
         return tlsSocket
     }
 
