@@ -66,6 +66,16 @@ The patterns are written as functions, over character classes that a script take
 
 The tokens were equal on all four, also with SmolLM2's own vocabulary. The tests of the other families use small trained vocabularies, because their models' files were not available.
 
+## Beside the Python client
+
+[sdk/README.md](../sdk/README.md#measurements) has the figures. Both clients spend their time in the same engine, so their speeds are equal within the noise.
+On real chats the native trainer first seemed 3 to 5% slower on 3B (51.3, 51.6, 55.6 against 53.0, 54.3, 57.6). The two had drawn different chats, and the difference vanished with chats of equal length.
+
+## Kotlin
+
+The tests use Debian's Kotlin 1.3, which needs no second package manager. The sources also compiled once with Kotlin 2.3, without warnings.
+OkHttp refuses the ALPN name `fedlap-idle`, but with its TLS extensions turned off it leaves ALPN to the socket factory. So the protocol needed no other marker for idle check-ins.
+
 ## Two large inputs
 
 - The held-out hash first used `utf8proc_map`, which orders combining marks in quadratic time. A pasted text with 80,000 marks took 28 s at each start. The marks are now grouped by class.

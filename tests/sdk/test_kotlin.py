@@ -1,6 +1,7 @@
 """The Kotlin command, in a job on both architectures and against a mock server."""
 
 import contextlib
+import json
 import socket
 import ssl
 import subprocess
@@ -22,6 +23,7 @@ from tests.sdk.test_cluster import (
     list_events,
     submit_job,
 )
+from tests.support.checkpoints import create_messages
 from tests.support.cluster import wait_until
 from tests.training.test_job_commands import run_command
 
@@ -65,6 +67,8 @@ def start_client(clients, preset, configuration, *options):
 
 async def test_private_job_with_a_python_client_and_a_killed_leader_gives_a_delta_that_applies(cluster):
     job_id = await submit_job(rounds=6, clients_per_round=3, min_updates=3, privacy_epsilon=8)
+    with open("chats.jsonl", "a") as chat_file:
+        print(json.dumps({"messages": create_messages("a", "b"), "title": "c"}), file=chat_file)
     profiles = {name: cluster.create_profile("device", name) for name in (*PRESETS, "small")}
     write_access_profile(Path("small.toml"), profiles["small"])
 
@@ -85,7 +89,8 @@ async def test_private_job_with_a_python_client_and_a_killed_leader_gives_a_delt
         assert list_events(preset, "job_ended") == [
             {"type": "job_ended", "job_id": job_id, "version": 6, "is_installed": True}
         ]
-        assert any(event["token_count"] for event in list_events(preset, "round_trained"))
+        events = [event for event in list_events(preset, "round_trained") if event["token_count"]]
+        assert {event["invalid_chat_count"] for event in events} == {1}
 
     await run_command("job", "export", job_id, "tuned.gguf", "--type", "F32")
     await run_command("job", "export", job_id, "tuned.delta", "--delta", "--type", "F32")

@@ -171,6 +171,9 @@ RoundOutput EngineLearner::run_round(const RoundPlan& plan) try {
     previous_round_ = plan.round, previous_delta_ = output.delta;
   }
   output.loss_difference = difference;
+  const ChatCounts counts = trainer_->count_chats();
+  output.invalid_chat_count = counts.invalid,
+  output.incomplete_segment_count = counts.incomplete_segment_count;
   return output;
 } catch (...) {
   std::fill(checksums_.begin(), checksums_.end(), "");

@@ -42,6 +42,7 @@ struct RoundOutput {
   std::optional<double> loss, loss_difference;
   size_t step_count = 0, token_count = 0, target_count = 0;
   bool has_used_all_examples = false;
+  size_t invalid_chat_count = 0, incomplete_segment_count = 0;  // Only for the host. See ChatCounts.
 };
 
 // One worker calls load_model, and then prepare_round and run_round in turn.

@@ -252,11 +252,14 @@ bool Rounds::start_encoding(Round& round) {
   round.credential_digest = compute_digest(view_bytes(credential));
   round.phase = Phase::kEncoding, round.end_time = environment.get_time() + encoding_seconds_;
   const Statistics statistics = create_statistics(assignment.round, output);
-  environment.report_event("round_trained", JsonObject()
-                                                .add_member("round", assignment.round)
-                                                .add_member("token_count", output.token_count)
-                                                .add_member("loss", output.loss)
-                                                .add_member("loss_difference", output.loss_difference));
+  environment.report_event("round_trained",
+                           JsonObject()
+                               .add_member("round", assignment.round)
+                               .add_member("token_count", output.token_count)
+                               .add_member("invalid_chat_count", output.invalid_chat_count)
+                               .add_member("incomplete_segment_count", output.incomplete_segment_count)
+                               .add_member("loss", output.loss)
+                               .add_member("loss_difference", output.loss_difference));
   round.update = encoder_worker_->start_task(
       [job = job_, header, delta = std::move(output.delta), statistics, credential] {
         return encode_update(*job, header, delta, statistics, credential);

@@ -120,13 +120,6 @@ Digest Model::compute_checksum(int block) const {
   return encode_hex(hash.finish_hash());
 }
 
-void Model::verify_block(int block) const {
-  check_block(block);
-  for (const ModelTensor& tensor : file_->list_block_tensors(job_.blocks[block]))
-    check_engine_status(
-        fedlap_read_rows(engine_.get(), tensor.layer, tensor.role, 0, tensor.row_count, nullptr));
-}
-
 std::vector<TrainedRange> Model::list_trained_ranges(int block) const {
   std::vector<TrainedRange> ranges;
   size_t stop_value = 0, first = 0;

@@ -45,10 +45,8 @@ class Model {
 
   // Reads the whole block once. After a failure, the block is unusable until a set_block succeeds.
   void set_block(int block, StoredBlock stored);
-  // Returns the checksum of the values that training uses. verify_block, which is faster, shows that it
-  // holds.
+  // Returns the checksum of the values that training uses. Every later pass verifies them again.
   Digest compute_checksum(int block) const;
-  void verify_block(int block) const;
 
   std::vector<TrainedRange> list_trained_ranges(int block) const;
   std::vector<float> read_trained_values(int block) const;

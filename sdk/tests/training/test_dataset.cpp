@@ -89,6 +89,15 @@ TEST_CASE_FIXTURE(TestDataset, "a round draws each window of the trained chats o
   for (const Example& example : sample) CHECK(!windows.count(example.token_ids));
 }
 
+TEST_CASE_FIXTURE(TestDataset, "a chat that is not plain is counted once it is drawn") {
+  source.chats = {
+      R"({"messages": [{"role": "assistant", "content": "a"}, {"role": "assistant", "content": "/think"}]})"};
+  refresh_chats();
+  CHECK(draw_round(0).empty());
+  CHECK(dataset.count_chats().incomplete_segment_count == 1);
+  CHECK(!dataset.has_training_example());
+}
+
 TEST_CASE_FIXTURE(TestDataset, "short rounds draw the least used chats first across snapshots") {
   for (int count = 0; count < 12; ++count) source.chats.push_back(find_chat(false));
   std::set<TokenIds> sequences;

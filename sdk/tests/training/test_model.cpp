@@ -102,8 +102,8 @@ TEST_CASE("a base file that changes or is truncated gives an integrity error") {
   const Model& model = trainer->get_model();
   bytes[job.file->get_tensors().at("model.layers.0.mlp.up_proj.weight").offset + 5] ^= 1;
   write_test_file(path, bytes);
-  model.verify_block(kBlock);
-  CHECK(catch_error_code([&] { model.verify_block(0); }) == ErrorCode::kIntegrity);
+  CHECK(model.compute_checksum(kBlock) == job.expected["checksum"].get_string());
+  CHECK(catch_error_code([&] { model.compute_checksum(0); }) == ErrorCode::kIntegrity);
   CHECK(catch_error_code([&] { model.compute_losses(list_examples(job)); }) == ErrorCode::kIntegrity);
   REQUIRE(truncate(path.c_str(), 0) == 0);
   uint16_t value;
