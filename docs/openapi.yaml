@@ -438,12 +438,6 @@ components:
           - {type: 'null'}
           default: null
           description: The same in all accounts. None unless its policy has a max_total_epsilon.
-        remaining_total_cost:
-          anyOf:
-          - {type: number, minimum: 0, maximum: 10000.0}
-          - {type: 'null'}
-          default: null
-          description: 'Only from release 0.5.0: its own policy''s total limit less spent_total_cost.'
       required: [remaining_cost]
     PaceReport:
       description: The client's latest speed measurement, from a finished or a running round.

@@ -11,6 +11,7 @@ from fedlap.aggregation.masking.keystream import generate_normals, generate_word
 from fedlap.aggregation.masking.masked_format import (
     FIRST_VALUE_SUM,
     HEADER_SIZE_BYTES,
+    PREFIX_SIZE_BYTES,
     UPDATE_CHUNK_PARAMETERS,
     InvalidUpdateError,
     MaskedHeader,
@@ -259,6 +260,16 @@ def test_update_whose_words_differ_from_its_commitment_is_refused(epsilon, exten
     validator.feed(payload)
     with pytest.raises(InvalidUpdateError, match="commitment"):
         validator.create_contribution("client", hash_update(payload))
+
+
+@pytest.mark.parametrize("size", [2, 1000])
+def test_fold_refuses_a_truncated_payload_or_an_odd_number_of_sums_and_changes_no_sum(size):
+    sums = np.zeros(size, FUZZED_JOB.scheme.sum_dtype)
+    with pytest.raises(ValueError, match="do not cover"):
+        FUZZED_JOB.scheme.fold_updates(sums, 0, [FUZZED_PAYLOAD[: PREFIX_SIZE_BYTES + 1]])
+    with pytest.raises(ValueError, match="in pairs"):
+        FUZZED_JOB.scheme.fold_updates(sums[:1], 0, [FUZZED_PAYLOAD])
+    assert not sums.any()
 
 
 def test_update_without_its_proof_is_refused():

@@ -8,7 +8,6 @@ import itertools
 from types import SimpleNamespace
 from unittest import mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -269,45 +268,16 @@ async def test_a_total_limit_includes_two_jobs_updates_that_no_key_holder_saw():
         assert_budget_is_filled(2 * compute_max_cost(2.0), compute_cost(await planner.plan_job("third")))
 
 
-async def test_a_total_limit_includes_two_jobs_unseen_updates_of_clients_of_0_5_0():
-    async with run_planner(TOTAL_POLICY) as planner:
-        cost = compute_max_cost(2.0)
-        for job_count, job_id in enumerate(("first", "second"), start=1):
-            job = await planner.run_job(job_id, released_count=1, privacy_epsilon=2.0)
-            report = {"remaining_cost": 0.0, "remaining_total_cost": compute_max_cost(8.0) - job_count * cost}
-            check_in = CheckIn(job_id, 0, 0, budget=msgspec.convert(report, BudgetReport))
-            planner.record_check_ins(range(2), check_in, job.guarantee)
-        assert_budget_is_filled(2 * cost, compute_cost(await planner.plan_job("third")))
-
-
-def report_remainders(planner, job, cost, remaining_total_cost):
-    """Check in as two clients of 0.5.0 that have spent `cost` in the account of `job`."""
-    remaining_cost = min(compute_max_cost(job.guarantee.epsilon) - cost, remaining_total_cost)
-    budget = BudgetReport(remaining_cost, remaining_total_cost=remaining_total_cost)
-    planner.record_check_ins(range(2), CheckIn(job.job_id, 0, 0, budget=budget), job.guarantee)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one report does not show the client's limit")
-async def test_a_total_limit_includes_unseen_updates_of_clients_of_0_5_0_without_an_earlier_report():
-    async with run_planner(TOTAL_POLICY) as planner:
-        await planner.run_job("first", released_count=1, privacy_epsilon=2.0)
-        second = await planner.run_job("second", released_count=1, privacy_epsilon=2.0)
-        report_remainders(planner, second, cost := compute_max_cost(2.0), compute_max_cost(8.0) - 2 * cost)
-        assert_budget_is_filled(2 * cost, compute_cost(await planner.plan_job("third")))
-
-
 @pytest.mark.parametrize("old_epsilon", [4.0, 16.0])
-@pytest.mark.parametrize("has_new_profile", [False, True])
-async def test_a_changed_total_limit_adds_no_spending_to_clients_of_0_5_0(old_epsilon, has_new_profile):
+async def test_a_changed_total_limit_adds_no_spending(old_epsilon):
     async with run_planner(replace(TOTAL_POLICY, max_epsilon=old_epsilon)) as planner:
         first = await planner.run_job("first", privacy_epsilon=2.0)
-        report_remainders(planner, first, cost := compute_cost(first), compute_max_cost(old_epsilon) - cost)
+        planner.report_cost(range(2), first, cost := compute_cost(first), cost)
         planner.holders.policy = TOTAL_POLICY
         await planner.holders.restart()
         second = await planner.run_job("second", privacy_epsilon=2.0)
         cost += compute_cost(second)
-        cost_limit = compute_max_cost(8.0 if has_new_profile else old_epsilon)
-        report_remainders(planner, second, compute_cost(second), cost_limit - cost)
+        planner.report_cost(range(2), second, compute_cost(second), cost)
         assert_budget_is_filled(cost, compute_cost(await planner.plan_job("third")))
 
 

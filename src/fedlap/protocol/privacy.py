@@ -167,8 +167,6 @@ class BudgetReport(Message, frozen=True):
     """What it has paid in the job's account and periods."""
     spent_total_cost: _Cost | None = None
     """The same in all accounts. None unless its policy has a max_total_epsilon."""
-    remaining_total_cost: _Cost | None = None
-    """Only from release 0.5.0: its own policy's total limit less spent_total_cost."""
 
     @property
     def last_charged_round(self) -> int:

@@ -36,24 +36,9 @@ class JobUsage(NamedTuple):
     """Its cohorts consist of those clients, as far as their number and their budgets suffice."""
 
 
-def _infer_total_limit(sample: FleetSample, client: SampledClient) -> float:
-    """Return a lower bound on the total limit, as a cost, from which `client` has computed its remainder.
-
-    Its profile can have a lower limit than the policy, and a report after `client.seen_at` a higher one.
-    """
-    reports = (clients.values.get(client.client_id) for clients in sample.measured.values())
-    return max(
-        item.unavailable_cost + item.budget.remaining_total_cost
-        for item in reports
-        if item and item.budget and item.budget.remaining_total_cost is not None
-        if item.seen_at <= client.seen_at
-    )
-
-
 def summarise_reports(
     sample: FleetSample,
     account: str | None,
-    total_epsilon: float,
     client_ids: Container[str] | None = None,
     periods: Periods = (),
     excluded_accounts: Container[str | None] = (),
@@ -62,7 +47,6 @@ def summarise_reports(
 
     `client_ids` selects among the sample's present clients. The jobs of `excluded_accounts` are omitted.
     """
-    max_total_cost = compute_max_cost(total_epsilon)
 
     def get_spent_cost(client: SampledClient) -> float:
         if client.account in excluded_accounts:
@@ -71,9 +55,6 @@ def summarise_reports(
             return 0.0  # The report may describe another period.
         if account is None and client.budget and client.budget.spent_total_cost is not None:
             return client.budget.spent_total_cost
-        if account is None and client.budget and client.budget.remaining_total_cost is not None:
-            cost_limit = min(_infer_total_limit(sample, client), max_total_cost)
-            return max(cost_limit - client.budget.remaining_total_cost, client.unavailable_cost)
         return client.unavailable_cost if account in (None, client.account) else 0.0
 
     for clients in sample.measured.values():

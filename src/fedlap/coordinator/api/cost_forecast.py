@@ -193,7 +193,7 @@ class CostForecast:
                 for item, job_ids in zip(usages, eligible_ids, strict=True)
             ]
             total_epsilon = self.reply.policy.total_epsilon
-            reported = summarise_reports(self._sample, account, total_epsilon, ids, periods)
+            reported = summarise_reports(self._sample, account, ids, periods)
             paid = [(await fetch_paid_costs(ids)).quantiles, *(scale_ranks(item, scale) for item in reported)]
             max_cost = (
                 await self._bound_total_cost(ids, periods, group_usages)
@@ -224,8 +224,7 @@ class CostForecast:
         if not limits:
             return math.inf
         recorded = await self._fetch_recorded_costs(None, ids, periods, frozenset(limits))
-        total_epsilon = self.reply.policy.total_epsilon
-        reported = summarise_reports(self._sample, None, total_epsilon, ids, periods, limits)
+        reported = summarise_reports(self._sample, None, ids, periods, limits)
         others = [recorded.quantiles, *reported]
         return max((items[0].cost for items in others if items), default=0.0) + sum(limits.values())
 
