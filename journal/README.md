@@ -91,6 +91,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [Filling a lossy link](parallel-ranges.md) |
 |  | [The client library's own time](client-costs.md) |
 |  | [What iOS and Android allow a client](mobile-platforms.md) |
+|  | [The native client's protocol side](native-client.md) |
 |  | [Android key attestation](android-key-attestation.md) |
 |  | [Are the documents enough to write a client?](javascript-client.md) |
 | Aggregator | [Moving update bytes through an aggregator](aggregator-ingest.md) |

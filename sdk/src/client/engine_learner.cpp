@@ -156,8 +156,8 @@ RoundOutput EngineLearner::train_block(const RoundPlan& plan) {
 
 RoundOutput EngineLearner::run_round(const RoundPlan& plan) try {
   control_.check_cancellation();
-  // After a call that has hung, the rounds behind it are over.
-  if (plan.stop_time + speed_.step_seconds[0] < environment_.get_time()) return {};
+  // The time of a private round may have passed behind a slow call. Any other round awaits its result.
+  if (job_->is_private() && plan.stop_time + speed_.step_seconds[0] < environment_.get_time()) return {};
   apply_resources();
   for (size_t block = 0; block < plan.blocks.size(); ++block) set_block(block, plan.blocks[block], true);
   trainer_->refresh_chats(plan.unix_seconds);

@@ -12,7 +12,7 @@ constexpr double kMarginSeconds = 0.05;  // For the scheduler of the operating s
 constexpr double kGraceStepCount = 1.5, kEncodingMargin = 3, kUploadMargin = 1.4;
 constexpr double kMinComparisonSeconds = 3;  // An evaluation job has one round, and a late result wastes it.
 constexpr double kMaxSuspendedShare = 0.8, kNegligibleRoundShare = 0.03;
-constexpr size_t kMaxSkippedRoundCount = 3;
+constexpr double kMaxSkippedRoundCount = 3;
 constexpr double kDefaultUploadRate = 125000;
 
 // Encodes a random delta of the largest block. For a private job it adds the quantiser's longest search,
@@ -96,6 +96,7 @@ void Rounds::advance(const std::map<int, Assignment>& assignments, bool may_star
     if (!is_running) round->plan->stop_time = now, context_.environment.request_wake();
     round = is_running ? std::next(round) : rounds_.erase(round);
   }
+  if (assignments.empty()) first_skip_time_ = INFINITY;
   const bool is_training = !rounds_.empty() && rounds_.back().phase == Phase::kTraining;
   if (may_start && load_ && load_->has_examples && !is_training) start_next_round(assignments);
 }
@@ -129,14 +130,18 @@ void Rounds::start_next_round(const std::map<int, Assignment>& assignments) {
         2 * speed.set_block_seconds +
         (reference_blocks ? speed.evaluation_seconds + 2 * reference_blocks->size() * speed.set_block_seconds
                           : 0);
-    const double first_step_time =
-        context_.environment.get_time() + lead_seconds + speed.step_seconds[job_->get_block(round)];
-    // Only a round corrects a wrong estimate.
-    if (first_step_time <= compute_stop_time(assignment) ||
-        (skipped_rounds_.size() >= kMaxSkippedRoundCount && !skipped_rounds_.count(round))) {
+    const double now = context_.environment.get_time(),
+                 step_seconds = speed.step_seconds[job_->get_block(round)];
+    first_skip_time_ = std::min(first_skip_time_, now);
+    // Only a round corrects a wrong estimate, and the job may be waiting for this client.
+    const double round_seconds = lead_seconds +
+                                 job_->local_steps * compute_step_seconds(round, lead_seconds) +
+                                 estimate_upload_seconds(round, job_->masking->min_stripes);
+    const bool has_waited =
+        now > first_skip_time_ + kMaxSkippedRoundCount * round_seconds && now < assignment.deadline;
+    if (has_waited || now + lead_seconds + step_seconds <= compute_stop_time(assignment)) {
       return start_round(assignment, std::move(reference_blocks), lead_seconds);
     }
-    skipped_rounds_.insert(round);
   }
 }
 
@@ -158,7 +163,7 @@ void Rounds::start_round(const Assignment& assignment,
                                                           : lead_seconds + job_->local_steps * step_seconds;
   pace_ = {assignment.round, train_seconds,
            budget_ ? compute_grace_seconds() + encoding_seconds_ : encoding_seconds_};
-  skipped_rounds_.clear();
+  first_skip_time_ = INFINITY;
 }
 
 // Returns whether the round continues.

@@ -79,7 +79,8 @@ class Rounds {
   std::future<double> encoder_measurement_;
   double encoding_seconds_ = 0;  // With its margin.
   std::list<Round> rounds_;
-  std::set<int> trained_rounds_, skipped_rounds_;
+  std::set<int> trained_rounds_;
+  double first_skip_time_ = INFINITY;  // Since then, no assignment has fitted its deadline.
   std::map<int, double> differences_;  // Of the evaluations, by round.
   std::optional<Pace> pace_, finished_pace_;
 };

@@ -273,6 +273,23 @@ TEST_CASE("a refusal by the key holders stops the spending") {
   }
 }
 
+TEST_CASE("a round that the job waits for is trained although no deadline seems to fit") {
+  Fixture fixture;
+  fixture.simulation.intercept_request = [&](const LoggedRequest& request, const Forward& forward) {
+    // No version is committed, and the first deadline always moves to half a second from now.
+    if (fixture.service.start_time < INFINITY) fixture.service.start_time = fixture.simulation.now;
+    std::optional<Response> response = forward();
+    if (!response || !request.has_path("check-in") || response->status != 200) return response;
+    json reply = json::parse(response->body);
+    for (json& assignment : reply["assignments"]) assignment["deadline_seconds"] = 0.5;
+    response->body = reply.dump();
+    return response;
+  };
+  fixture.simulation.run_client(*fixture.directory, 60);
+  CHECK(fixture.list_counted_rounds() == std::vector{1});
+  CHECK(fixture.simulation.round_start_times[1] > 30);
+}
+
 TEST_CASE("a round that passes in deep sleep costs no budget") {
   Fixture fixture;
   fixture.simulation.suspension = {1, 30};
