@@ -142,7 +142,9 @@ RoundOutput EngineLearner::train_block(const RoundPlan& plan) {
     const double stop_time = plan.stop_time + (output.step_count ? 0 : speed_.step_seconds[block]);
     const double max_token_count = std::min((stop_time - start_time) / token_seconds, 1e9);
     if (max_token_count < kExampleTokens / 2 && output.step_count) break;
-    const size_t token_count = trainer_->train_step(std::max<double>(max_token_count, kMinStepTokens));
+    // Without noise, a few tokens would move the block as far as a whole step.
+    const size_t min_token_count = job_->is_private() ? kMinStepTokens : count_step_tokens(*job_);
+    const size_t token_count = trainer_->train_step(std::max<double>(max_token_count, min_token_count));
     if ((output.has_used_all_examples = token_count == 0)) break;
     token_seconds = std::max(environment_.get_time() - start_time, 1e-6) / token_count;
     ++output.step_count;

@@ -123,8 +123,8 @@ TEST_CASE("the provisional block serves one round and no evaluation") {
     RoundOutput output;
     for (const int round : rounds)
       output = learner.run_round({round, 12, kUnixSeconds, blocks, {{{1, reference}}}});
-    CHECK(learner.run_round({3, 1, kUnixSeconds, blocks, {}, -INFINITY}).step_count ==
-          1);  // A late start gives a result.
+    CHECK(learner.run_round({3, 1, kUnixSeconds, blocks, {}, -INFINITY}).token_count >
+          kMinStepTokens);  // A late start gives a whole step.
     RoundPlan plan{1, 1, kUnixSeconds, {blocks[0], reference}, {}};
     CHECK(catch_error_code([&] { learner.run_round(plan); }) == ErrorCode::kIntegrity);
     return output;
