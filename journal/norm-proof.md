@@ -62,10 +62,13 @@ Harmful clients send 1.50 times the largest norm in every round. That overstates
 | None | 2.393 | 2.328 | 2.274 | 2.226 | 2.152 | |
 | 1%, dense | 2.404 | 2.338 | 2.286 | 2.251 | 2.159 | 99% |
 | 1%, sparse | 2.394 | 2.335 | 2.274 | 2.234 | 2.150 | 100% |
+| 2%, dense | 2.407 | 2.344 | 2.296 | 2.259 | 2.176 | 97% |
+| 2%, sparse | 2.403 | 2.345 | 2.282 | 2.249 | 2.183 | 96% |
+| 3%, dense | 2.418 | 2.357 | 2.318 | 2.275 | 2.227 | 89% |
 | 5%, dense | 2.431 | 2.477 | 2.937 | 3.181 | 3.713 | Ruined |
 | 5%, sparse | 2.441 | 2.396 | 2.574 | 2.744 | 2.923 | Ruined |
 
-The goal is met, so single values got no bound of their own. **A short run misleads:** 5% still kept 90% of the gain at round 60, and the prototype's 60-round run had suggested that 5% is tolerable.
+The goal is met, so single values got no bound of their own. **A short run misleads:** 5% still kept about 90% of the gain at round 60, and the prototype's 60-round run had suggested that 5% is tolerable.
 
 The proof also bounds forged statistics, to 1.3 clients with noise. A forger then decided no pause of a private job with one set, in 60 healthy and 20 diverging simulated jobs.
 Without noise the limit is 9 clients, because the digits of an honest client's fields have a larger norm than their highest digits. That still pauses a job of 399 clients with one set.
