@@ -325,6 +325,11 @@ def test_refused_credentials_lower_the_cohort_limit(monkeypatch):
     assert min(versions) >= 57 and versions.count(60) > len(versions) / 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reserve has no margin for the last rounds")
+def test_budget_is_left_for_the_last_round_after_refused_credentials(monkeypatch):
+    assert all(run_refused_fleet(monkeypatch, seed) == 60 for seed in range(1, 9))
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_clients_that_never_deliver_do_not_delay_every_other_round(monkeypatch, seed):
     random.seed(seed)
