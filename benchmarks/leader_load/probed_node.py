@@ -45,7 +45,6 @@ def stub_releases() -> None:
 
     async def accept_release(leader, request):
         released_rounds[request.round.descriptor_digest] = request.round.round
-        return api.Release(request.contributions)
 
     async def get_released_round(leader, reference):
         return api.RecordedRelease(None, released_rounds.get(reference.descriptor_digest, 0))

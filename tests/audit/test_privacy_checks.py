@@ -226,7 +226,8 @@ async def test_second_release_without_one_phone(tmp_path, monkeypatch):
         return release
 
     async def release_any_selection(leader, request):
-        return replace(await release_round(leader, request), contributions=request.contributions)
+        contributions = (await release_round(leader, request)).contributions
+        return api.Release(contributions[-len(request.selection.tags) // api.SELECTION_TAG_SIZE_BYTES :])
 
     monkeypatch.setattr(KeyHolderClient, "request_release", request_two_releases)
     monkeypatch.setitem(ENDPOINTS, api.RELEASE_PATH, (message_type, release_any_selection, roles))

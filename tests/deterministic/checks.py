@@ -20,7 +20,7 @@ from fedlap.codec.ring import get_word_dtype
 from fedlap.codec.stripes import get_block_values
 from fedlap.key_holder.state import decode_state
 from fedlap.protocol import key_holder_messages as key_holder_api
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.job_clients import JobClients
 from fedlap.protocol.node_messages import EXCHANGE_PATH
@@ -51,6 +51,7 @@ class Checker:
         self.damaged_hosts = set()
         """Replicas whose disk was replaced, until they have recovered."""
         self.releases = {}
+        self._updates_by_envelope = {}
         """By (descriptor, round): the contributions of the release."""
         self.offered_updates = defaultdict(dict)
         """By round: the updates that aggregators have reported to a seal."""
@@ -331,13 +332,17 @@ class Checker:
         if path == FREEZE_PATH:
             for update in _decode_body(response)["contributions"]:
                 self.offered_updates[message.round][update["client_id"]] = update
+                self._updates_by_envelope[update["envelope_digest"]] = update
         elif path in (JOB_PATH, JOB_ACTION_PATH):
             if (status := _decode_body(response))["phase"] in ("finished", "cancelled"):
                 self._ended_job_ids.add(status["job_id"])
         elif path == EXCHANGE_PATH:
             self._check_invitations(message)
         elif path == key_holder_api.RELEASE_PATH:
-            self._check_release(message.round, json.loads(response.body or encode_message(message)))
+            release = (
+                json.loads(response.body) if response.body else self._expand_selection(message.selection)
+            )
+            self._check_release(message.round, release)
         elif path == key_holder_api.RECORDED_RELEASE_PATH:
             if release := json.loads(response.body).get("release"):
                 self._check_release(message, release)
@@ -381,6 +386,14 @@ class Checker:
             words = np.frombuffer(body, get_word_dtype(job.masking.ring_bits))[start - request.start :]
             if ((words + noise) % 2**job.masking.ring_bits).any():
                 self.report("P5", f"a stripe of round {number} was unmasked for too few updates")
+
+    def _expand_selection(self, selection):
+        updates = {
+            key_holder_api.compute_selection_tag(selection.terms_digest, digest): update
+            for digest, update in self._updates_by_envelope.items()
+        }
+        tags, size = selection.tags, key_holder_api.SELECTION_TAG_SIZE_BYTES
+        return {"contributions": [updates[tags[start : start + size]] for start in range(0, len(tags), size)]}
 
     def _check_release(self, reference, release):
         contributions = sorted(release["contributions"], key=lambda item: item["client_id"])

@@ -62,9 +62,9 @@ MUTATIONS = {
     "stripe_below_the_minimum": Mutation(masked, "count_released_stripes", "[min_sum_size - 1]", "[0]"),
     "release_below_the_minimum": Mutation(
         RoundLedger,
-        "create_release",
-        "envelopes = self.get_envelopes(",
-        "return Release(tuple(contributions)); (",
+        "check_selection",
+        "if len({envelope.subject",
+        "return\n    if len({envelope.subject",
     ),
 }
 

@@ -49,9 +49,9 @@ async def request_other_releases(cluster):
         scheme = MaskedScheme(job, reference.descriptor_digest)
         sums = np.zeros(FIRST_STATISTICS_SUM, scheme.sum_dtype)
         scheme.fold_updates(sums, 0, [checker.payloads[update["digest"]] for update in updates])
-        contributions = msgspec.convert(updates, tuple[Contribution, ...])
+        selection = key_holder_api.create_selection(msgspec.convert(updates, list[Contribution]))
         check_digest = compute_check_digest(sums, job.masking.ring_bits)
-        request = key_holder_api.ReleaseRequest(reference, contributions, check_digest)
+        request = key_holder_api.ReleaseRequest(reference, selection, check_digest)
         with contextlib.suppress(FedlapError):
             await http.request_json("POST", url + key_holder_api.RELEASE_PATH, request, timeout_seconds=5.0)
         cluster.event_counts["release_request"] += 1

@@ -200,7 +200,7 @@ class KeyHolders:
             self.fold_updates(summed_updates or updates), self.job.masking.ring_bits
         )
         request = api.ReleaseRequest(
-            self.get_reference(round_number), tuple(item for _, item in updates), digest
+            self.get_reference(round_number), api.create_selection([item for _, item in updates]), digest
         )
         return await self.leader.release_round(request)
 

@@ -94,6 +94,29 @@ async def test_any_other_selection_gets_the_recorded_one_and_the_same_bytes():
             assert np.array_equal(await holders.read_mask_sum(1001, 2500), words[1001:2500])
 
 
+async def test_release_that_an_earlier_version_stored_stays_the_only_one(holders, monkeypatch):
+    updates = await holders.accept_updates(6)
+    expected = api.Release(tuple(item for _, item in updates[:5]))
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            "fedlap.key_holder.store.encode_message",
+            lambda message: encode_message(expected if isinstance(message, api.Selection) else message),
+        )
+        await holders.release_round(updates[:5])
+    words = await holders.read_mask_sum()
+    await holders.restart()
+    assert await holders.release_round(updates) == expected
+    assert np.array_equal(await holders.read_mask_sum(), words)
+
+
+async def test_selection_with_other_tags_than_its_digest_covers_is_refused(holders):
+    selection = api.create_selection([item for _, item in await holders.accept_updates(6)])
+    for tags, cause in [(selection.tags[8:], "terms_digest"), (selection.tags[:-1], "not accepted")]:
+        request = api.ReleaseRequest(holders.get_reference(), replace(selection, tags=tags), "ab" * 32)
+        with pytest.raises(ConflictError, match=cause):
+            await holders.leader.release_round(request)
+
+
 async def test_concurrent_selections_get_one_release(holders):
     updates = await holders.accept_updates(6)
     assert (

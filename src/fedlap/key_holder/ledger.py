@@ -8,9 +8,10 @@ import msgspec
 
 from fedlap.aggregation.masking.masked_format import MaskedHeader
 from fedlap.key_holder.mask_sums import Mask
+from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import CheckResult, Release, Verdict
+from fedlap.protocol.key_holder_messages import CheckResult, Verdict
 from fedlap.protocol.manifest import Contribution
 
 # This bounds the record. An honest client needs another envelope after a resync or the loss of its directory.
@@ -88,26 +89,37 @@ class RoundLedger:
         tag = hmac.digest(self._tag_key, recorded.subject.encode(), "sha256")
         return CheckResult(recorded.verdict, tag[:16].hex())
 
-    def get_envelopes(self, contributions: Iterable[Contribution]) -> list[CheckedEnvelope]:
-        """Return the accepted envelope that each of `contributions` describes."""
-        envelopes = []
-        for item in contributions:
-            envelope = self.envelopes.get(item.envelope_digest or "")
-            if envelope is None or envelope.verdict != "accepted":
-                raise ConflictError(f"the key holders have not accepted update {item.digest}")
-            header = envelope.header
-            terms = (header.stripe_count, header.norm_factor, header.count_allowed_steps(self._descriptor))
-            if (item.digest, item.stripe_count, item.norm_factor, item.step_count) != (
-                envelope.update_digest,
-                *terms,
-            ):
-                raise ConflictError(f"update {item.digest} differs from its envelope")
-            envelopes.append(envelope)
-        return envelopes
+    def expand_selection(self, selection: api.Selection) -> tuple[api.Release, list[CheckedEnvelope]]:
+        """Return the contributions of `selection`, and their accepted envelopes."""
+        digest, tags, size = selection.terms_digest, selection.tags, api.SELECTION_TAG_SIZE_BYTES
+        accepted = {
+            api.compute_selection_tag(digest, key): item
+            for key, item in self.envelopes.items()
+            if item.verdict == "accepted"
+        }
+        try:
+            envelopes = [accepted[tags[start : start + size]] for start in range(0, len(tags), size)]
+        except KeyError:
+            raise ConflictError("the key holders have not accepted an update of the selection") from None
+        contributions = tuple(
+            Contribution(
+                client_id=item.subject,
+                digest=item.update_digest,
+                weight=1,
+                step_count=item.header.count_allowed_steps(self._descriptor),
+                bits=item.header.ring_bits,
+                envelope_digest=item.envelope_digest,
+                stripe_count=item.header.stripe_count,
+                norm_factor=item.header.norm_factor,
+            )
+            for item in envelopes
+        )
+        if api.compute_terms_digest(contributions) != digest:
+            raise ConflictError("terms_digest shows that a selected update differs from its envelope")
+        return api.Release(contributions), envelopes
 
-    def create_release(self, contributions: Sequence[Contribution]) -> Release:
-        """Raise ConflictError unless the sum of `contributions` may be released."""
-        envelopes = self.get_envelopes(contributions)
+    def check_selection(self, envelopes: Sequence[CheckedEnvelope]) -> None:
+        """Raise ConflictError unless the sum of `envelopes` may be released."""
         if len({envelope.subject for envelope in envelopes}) < len(envelopes):
             raise ConflictError("the selection has two updates of one credential")
         if len({envelope.header.base_digest for envelope in envelopes}) > 1:
@@ -118,4 +130,3 @@ class RoundLedger:
                 f"the selection has {len(envelopes)} updates, "
                 f"expected {masking.min_sum_size} to {masking.max_stripe_updates}"
             )
-        return Release(tuple(contributions))

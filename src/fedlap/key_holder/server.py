@@ -56,7 +56,6 @@ from fedlap.security.signed_revocations import verify_chunk
 from fedlap.security.signing_keys import encode_raw_public_key, load_signing_key
 from fedlap.transport.server import create_response, get_identity, parse_index, read_message
 
-# A release has up to 340 bytes per update.
 _MAX_REQUEST_SIZE_BYTES = 64 * 2**20
 _MAX_LOAD_RETRY_SECONDS = 10.0
 # Equally starved key holders must not replace each other after every few rounds.
@@ -297,8 +296,9 @@ class KeyHolder:
             reply = await asyncio.shield(task)
             if isinstance(reply, np.ndarray):
                 return web.Response(body=reply.data.cast("B"))
-            if isinstance(message, api.ReleaseRequest) and reply == api.Release(message.contributions):
-                return create_response()
+            if isinstance(message, api.ReleaseRequest) and isinstance(reply, api.Release):
+                is_requested = api.compute_terms_digest(reply.contributions) == message.selection.terms_digest
+                return create_response(None if is_requested else reply)
             for result in filter(None, reply.results) if isinstance(reply, api.CheckReply) else ():
                 self._verdicts.labels(result.verdict).inc()
             return create_response(reply)

@@ -15,7 +15,13 @@ from fedlap.protocol.encoding import decode_message, encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.issuer_messages import IssuerCounts
 from fedlap.protocol.job import JobDescriptor
-from fedlap.protocol.key_holder_messages import CredentialSummary, EnrolledCount
+from fedlap.protocol.key_holder_messages import (
+    CredentialSummary,
+    EnrolledCount,
+    Release,
+    Selection,
+    create_selection,
+)
 from fedlap.protocol.ledger_messages import CostLimits, LedgerEntry, compute_entry_digest
 from fedlap.protocol.log import LogReference
 from fedlap.protocol.periods import Periods
@@ -30,7 +36,7 @@ class RoundRecord(msgspec.Struct, frozen=True, kw_only=True):
     batches: tuple[str, ...] = ()
     """Blobs that each hold a tuple of CheckedEnvelope."""
     release: str | None = None
-    """The blob of the round's one Release."""
+    """The blob of the round's one Selection."""
 
 
 class JobKeyRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -175,6 +181,13 @@ class KeyHolderState(msgspec.Struct, frozen=True, kw_only=True):
         return {
             digest for digest in (self.cost_ledger, self.revocation_log.head, self.audit_log.head) if digest
         }
+
+
+def decode_selection(data: bytes) -> Selection:
+    """Versions until 0.5.0 stored the Release."""
+    if data.startswith(b'{"contributions"'):
+        return create_selection(decode_message(data, Release).contributions)
+    return decode_message(data, Selection)
 
 
 class _FirstFormat(msgspec.Struct):

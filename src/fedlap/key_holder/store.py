@@ -27,10 +27,17 @@ from fedlap.key_holder.mask_sums import Mask
 from fedlap.key_holder.migration import convert_costs
 from fedlap.key_holder.revocations import Revocations
 from fedlap.key_holder.rounds import RoundCache
-from fedlap.key_holder.state import FORMAT_VERSION, JobKeyRecord, KeyHolderState, RoundRecord, decode_state
+from fedlap.key_holder.state import (
+    FORMAT_VERSION,
+    JobKeyRecord,
+    KeyHolderState,
+    RoundRecord,
+    decode_selection,
+    decode_state,
+)
 from fedlap.protocol import key_holder_messages as api
 from fedlap.protocol.accountability import Actor, AuditEntry, AuditLogPage
-from fedlap.protocol.encoding import decode_message, encode_message
+from fedlap.protocol.encoding import encode_message
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.ledger_messages import PLAIN_UPDATES_DIGEST, LedgerEntry, compute_selection_digest
 from fedlap.protocol.log import Log
@@ -286,8 +293,9 @@ class KeyHolderStore:
         if round_number not in job.rounds:
             raise ConflictError(f"the key holders have accepted no update of round {round_number}")
         ledger = await self._load_ledger(job, round_number)
-        release = ledger.create_release(request.contributions)
-        released = await self._describe_release(job, round_number, release)
+        release, envelopes = ledger.expand_selection(request.selection)
+        ledger.check_selection(envelopes)
+        released = await self._describe_release(job, round_number, release, envelopes)
         if await self._cache.compute_check_digest(job, round_number, released.masks) != request.check_digest:
             raise ConflictError("check_digest shows that the masked sums are not those of the selection")
         await reach_step("key_holder.selection_checked", round_number, job.job_id)
@@ -297,7 +305,7 @@ class KeyHolderStore:
             batch = create_batch([(entry, ledger.costs)])
             state = replace(state, cost_ledger=await self.cost_ledger.write_union(batch))
             job = replace(job, release_entry_id=entry.id)
-        release_digest = await self._blobs.write_blob(encode_message(release))
+        release_digest = await self._blobs.write_blob(encode_message(request.selection))
         draw_secrets = (await self._cache.load_round(job, round_number)).settings.draw_secrets
         job = job.record_release(descriptor, round_number, release_digest, draw_secrets)
         enrolled_count = state.issuer_counts.count_all_clients(
@@ -317,8 +325,11 @@ class KeyHolderStore:
         if durable_job is None or durable_job.released_round < round_number:
             await self.flush_state()
         if record.tag_key not in self._released_rounds:
-            release = decode_message(await self._blobs.read_blob(record.release), api.Release)
-            self._released_rounds[record.tag_key] = await self._describe_release(job, round_number, release)
+            selection = decode_selection(await self._blobs.read_blob(record.release))
+            expansion = (await self._load_ledger(job, round_number)).expand_selection(selection)
+            self._released_rounds[record.tag_key] = await self._describe_release(
+                job, round_number, *expansion
+            )
         return self._released_rounds[record.tag_key]
 
     async def load_rounds(self, job: JobKeyRecord) -> None:
@@ -340,8 +351,9 @@ class KeyHolderStore:
             complete_term_ids=list_complete_term_ids(self._terms) if is_first_in_term else (),
         )
 
-    async def _describe_release(self, job: JobKeyRecord, number: int, release: api.Release) -> ReleasedRound:
-        envelopes = (await self._load_ledger(job, number)).get_envelopes(release.contributions)
+    async def _describe_release(
+        self, job: JobKeyRecord, number: int, release: api.Release, envelopes: Sequence[CheckedEnvelope]
+    ) -> ReleasedRound:
         scheme = MaskedScheme(await self._cache.load_descriptor(job), job.descriptor_digest or "")
         released_count = scheme.count_released_sums(number, release.contributions)
         return ReleasedRound(release, frozenset(list_masks(envelopes)), released_count)

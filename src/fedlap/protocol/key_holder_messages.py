@@ -1,10 +1,20 @@
 """Messages that the key holders' leader serves. Every request is a POST, and safe to repeat."""
 
+import hashlib
+from collections.abc import Collection, Iterable
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
-from fedlap.protocol.encoding import Count, Digest, Identifier, Message, Seconds
+from fedlap.protocol.encoding import (
+    Count,
+    Digest,
+    Identifier,
+    Message,
+    Seconds,
+    compute_digest,
+    encode_message,
+)
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.periods import Periods, parse_period
 from fedlap.protocol.privacy import EnvelopeKey, Key, PrivacyPolicy
@@ -223,9 +233,42 @@ class CheckReply(Message, frozen=True):
     """It changes when the key holders have lost the earlier hints."""
 
 
+SELECTION_TAG_SIZE_BYTES = 8
+
+
+class Selection(Message, frozen=True):
+    """Contributions in the form that only the holders of their envelopes can expand."""
+
+    terms_digest: Digest
+    """compute_terms_digest of the contributions. It makes the expansion exact, although a tag is short."""
+    tags: bytes
+    """The concatenated compute_selection_tag of each."""
+
+
+def compute_terms_digest(contributions: Iterable[Contribution]) -> str:
+    """It covers what an envelope determines of a contribution, and does not depend on the order."""
+    terms = sorted(
+        f"{item.envelope_digest} {item.digest} {item.stripe_count} {item.norm_factor} {item.step_count}"
+        for item in contributions
+    )
+    return compute_digest(encode_message(terms))
+
+
+def compute_selection_tag(terms_digest: str, envelope_digest: str | None) -> bytes:
+    """`terms_digest` is the salt, so that a client cannot prepare two envelopes with one tag."""
+    return hashlib.sha256(f"{terms_digest}{envelope_digest}".encode()).digest()[:SELECTION_TAG_SIZE_BYTES]
+
+
+def create_selection(contributions: Collection[Contribution]) -> Selection:
+    digest = compute_terms_digest(contributions)
+    return Selection(
+        digest, b"".join(compute_selection_tag(digest, x.envelope_digest) for x in contributions)
+    )
+
+
 class ReleaseRequest(Message, frozen=True):
     round: RoundReference
-    contributions: tuple[Contribution, ...]
+    selection: Selection
     check_digest: Digest
     """compute_check_digest of the masked sums. A selection whose masks have another one is refused."""
 
@@ -234,6 +277,7 @@ class Release(Message, frozen=True):
     """The round's one selection. It differs from a request's if another was recorded first."""
 
     contributions: tuple[Contribution, ...]
+    """The key holders report the subject of an envelope's credential as its client_id."""
 
 
 class RecordedRelease(Message, frozen=True):

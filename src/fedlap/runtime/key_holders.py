@@ -243,13 +243,13 @@ class KeyHolderClient:
     async def request_release(
         self,
         reference: api.RoundReference,
-        contributions: Iterable[Contribution],
+        contributions: Sequence[Contribution],
         check_digest: str,
         timeout_seconds: float,
     ) -> api.Release:
-        request = api.ReleaseRequest(reference, tuple(contributions), check_digest)
+        request = api.ReleaseRequest(reference, api.create_selection(contributions), check_digest)
         reply = await self._post(api.RELEASE_PATH, request, timeout_seconds)
-        return decode_message(reply, api.Release) if reply else api.Release(request.contributions)
+        return decode_message(reply, api.Release) if reply else api.Release(tuple(contributions))
 
     async def fetch_mask_sum(self, request: api.MaskSumRequest, timeout_seconds: float) -> bytes:
         return await self._post(api.MASK_SUM_PATH, request, timeout_seconds, request.stop - request.start)
