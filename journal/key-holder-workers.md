@@ -74,10 +74,26 @@ The goal was 24 s. Followers that open envelopes too would save most of it, at t
 The service took 1.4 to 1.8 times the second limit, and 3.3 to 4.3 times the first. No quiet machine was available.
 Beyond the kernels, a mask costs about 1 ms of Python for its 48 chunks and its verifier share, and the leader and two followers took 1.2 to 1.8 ms of the same cores.
 
+## The release's selection
+
+At full size, with 120 ms between the sites, the release took 1.3 to 5.3 s for 7,000 updates. The request repeated every contribution as JSON, and the record stored it again.
+That blob exceeded the 1 MiB that a commit attaches, so the followers downloaded it in further round trips.
+
+The key holders already know those fields from the envelopes. A `Selection` now has an 8-byte tag per update and one SHA-256 of all terms, which makes the expansion exact.
+That digest also salts the tags. With plain prefixes, a client could find two envelopes with one tag in 2^32 steps, and have every release of its round refused.
+The record stores the `Selection`. An earlier version's `Release` is converted when it is read.
+
+| Updates | Request and blob, before | After | Leader's CPU time, before | After | Coordinator's, before | After |
+|---|---|---|---|---|---|---|
+| 7,000 | 1,715 kB | 75 kB | 37 ms | 31 ms | 2 ms | 14 ms |
+| 65,000 | 15,925 kB | 694 kB | 450 ms | 287 ms | 16 ms | 110 ms |
+
+The times are the best of three, in one process on a busy host. They cover encoding, decoding and the selection's checks, without the masks and the charges.
+So the selection's Python was not the cause at 7,000 updates. These runs had no network delay, and do not show the gain in round trips.
+
 ## What remains
 
-- A release still has 266 to 340 bytes per update. Its limit is now 64 MiB, which holds 190,000. One of 65,000 took 1.7 s on three processes, and blocks the event loop twice for about 0.5 s; followers wait 5 s.
-  A list of envelope digests would be a sixth of the size, but would change the recorded `Release` and the seal's comparison.
+- A release of 65,000 updates still blocks the event loop for over 0.3 s; followers wait 5 s.
 - The queue's bound and `Retry-After` use estimated costs. A machine that is ten times slower queues ten times as long.
 
 ## Two faults after an outage
