@@ -18,7 +18,12 @@ from fedlap.operations.custody.key_holders import PolicyOptions, change_policy
 from fedlap.protocol.encoding import decode_message
 from fedlap.protocol.errors import InvalidInputError
 from fedlap.protocol.job import JobSpec
-from fedlap.protocol.key_holder_messages import CheckResult, Release
+from fedlap.protocol.key_holder_messages import (
+    SELECTION_TAG_SIZE_BYTES,
+    CheckResult,
+    Release,
+    create_selection,
+)
 from fedlap.protocol.manifest import Manifest
 from fedlap.protocol.operator_messages import JobSubmission, VersionReference
 from fedlap.protocol.privacy import PrivacyPolicy
@@ -49,16 +54,12 @@ class Recorder:
             return self.versions[-1]
 
         async def release_and_record(store, job, request):
-            self.key_holder_store, round_number, contributions = (
-                store,
-                request.round.round,
-                request.contributions,
-            )
+            self.key_holder_store, round_number = store, request.round.round
             try:
                 return await record_release(store, job, request)
             finally:
                 if store.state.jobs[job.job_id].released_round == round_number:
-                    self.releases.append((round_number, tuple(contributions)))
+                    self.releases.append((round_number, request.selection))
 
         monkeypatch.setattr(VersionPreparer, "prepare_version", prepare_and_record)
         monkeypatch.setattr(KeyHolderStore, "record_release", release_and_record)
@@ -107,7 +108,7 @@ async def test_an_interruption_at_each_step_changes_neither_the_release_nor_the_
     assert len(recorder.versions) > len(STEPS)
     for manifest, version in zip(recorder.list_manifests(), recorder.versions, strict=True):
         assert version.manifest_digest == status.manifest_digests[manifest.version]
-        assert version.contributions == dict(recorder.releases)[manifest.version]
+        assert create_selection(version.contributions) == dict(recorder.releases)[manifest.version]
     blocks = {manifest.version: manifest.change.block for manifest in recorder.list_manifests()}
     for block in range(3):
         losses = [summary.train_loss for summary in status.history if blocks[summary.round] == block]
@@ -154,7 +155,10 @@ async def test_updates_whose_envelopes_the_key_holders_lack_are_sent_again(tmp_p
     async with run_servers(tmp_path) as operator, run_clients(tmp_path, create_trainers()):
         await submit_tiny_job(operator, tmp_path / "model", create_spec(2, min_updates=4))
         await wait_for_phase(operator, "tiny", "finished")
-    assert lost_envelopes and [len(release) for _, release in recorder.releases] == [4, 4]
+    assert (
+        lost_envelopes
+        and [len(item.tags) for _, item in recorder.releases] == [4 * SELECTION_TAG_SIZE_BYTES] * 2
+    )
 
 
 async def test_a_job_that_the_policy_forbids_is_refused_with_the_fix(tmp_path):
