@@ -106,6 +106,7 @@ def test_real_training_runs_on_loopback_where_namespaces_are_refused(tmp_path, m
 
 def test_hosts_send_their_records_to_the_collector(tmp_path):
     faults = format_fault(1, "upload", "kill", "aggregator")
+    faults += format_fault(2, "seal", "slow_cpu", "leader", cpu_share=0.25)
     fedlap = [sys.executable, "-m", "fedlap", "simulate-hosts"]
     # Addresses of its own keep this run's fixed ports apart from those of a concurrent test run.
     prefix = f"127.{psutil.Process().pid // 256 % 254 + 1}.{psutil.Process().pid % 256}"
@@ -146,7 +147,7 @@ def test_hosts_send_their_records_to_the_collector(tmp_path):
     subprocess.run([*fedlap, "merge", tmp_path / "coordinator"], check=True)
     report = json.loads((tmp_path / "coordinator" / "report.json").read_text())
     assert (report["lost_hosts"], report["leader_changes"]) == ([], 0)
-    assert (report["rounds_committed"], report["faults_injected"], report["violations"]) == (3, 1, [])
+    assert (report["rounds_committed"], report["faults_injected"], report["violations"]) == (3, 2, [])
     assert set(report["usage"]) == {"coordinator", "aggregator", "key_holder", "fleet"}
     nodes = report["time_use"]["simulation"]["nodes"]
     assert len(nodes) == sum(usage["node_count"] for usage in report["usage"].values())

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import random
-import signal
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from fedlap.simulation.faults import disks
+from fedlap.simulation.faults.cpu_throttle import CpuThrottle
 from fedlap.simulation.fleet.spec import ClientFault
 from fedlap.simulation.history_files import HistoryWriter
 from fedlap.simulation.host.servers import Server
@@ -65,15 +65,21 @@ class FaultEffects:
                     lambda: SlowLink(namespace, self.peer_addresses, self.fault.link_mbit_s)
                 ):
                     yield
+            case "slow_cpu":
+                throttle = CpuThrottle(server, self.fault.cpu_share)
+                try:
+                    yield
+                finally:
+                    self._record_effects(throttle.stop_throttling())
             case "hang_fsync":
                 server.hang_fsync(self.index)
                 yield
                 server.hang_fsync(None)
             case "pause":
                 self._record_effects(server.pid is not None)
-                server.send_signal(signal.SIGSTOP)
+                server.suspend_processes()
                 yield
-                server.send_signal(signal.SIGCONT)
+                server.resume_processes()
             case "fill_disk":
                 async with self._fill_disk(server.data_directory):
                     yield

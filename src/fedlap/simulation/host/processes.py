@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import sys
+import threading
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
@@ -30,6 +31,7 @@ class ChildProcess:
         self._log_path = log_directory / f"{name}.log"
         self._process: asyncio.subprocess.Process | None = None
         self._is_stopping = False
+        self._suspension_count, self._suspension_lock = 0, threading.Lock()
 
     @property
     def has_exited(self) -> bool:
@@ -38,7 +40,7 @@ class ChildProcess:
 
     @property
     def pid(self) -> int | None:
-        return self._process.pid if self._process and self._process.returncode is None else None
+        return process.pid if (process := self._process) and process.returncode is None else None
 
     async def start_module(self, module: str, arguments: Sequence[str]) -> None:
         prefix = self.namespace.command_prefix if self.namespace else []
@@ -69,9 +71,21 @@ class ChildProcess:
         return self._process.pid if self._process else None
 
     def send_signal(self, signal_number: signal.Signals) -> None:
-        if self._process is not None:
+        if (process := self._process) is not None:
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(self._process.pid, signal_number)
+                os.killpg(process.pid, signal_number)
+
+    def suspend_processes(self) -> None:
+        """Stop the process group until every call has had its resume_processes. Any thread may call both."""
+        with self._suspension_lock:
+            self._suspension_count += 1
+            self.send_signal(signal.SIGSTOP)
+
+    def resume_processes(self) -> None:
+        with self._suspension_lock:
+            self._suspension_count -= 1
+            if not self._suspension_count:
+                self.send_signal(signal.SIGCONT)
 
     async def kill_processes(self) -> None:
         """Kill the process group, and wait until its members have released their files."""

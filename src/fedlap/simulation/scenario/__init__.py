@@ -28,6 +28,7 @@ FaultAction = Literal[
     "pause",
     "partition",
     "slow_link",
+    "slow_cpu",
     "hang_fsync",
     "hang_load",
     "wipe_disk",
@@ -48,9 +49,10 @@ FaultTarget = Literal[
     "site",
     "clients",
 ]
-SERVER_ACTIONS: Final = ("slow_link", "hang_fsync", "rolling_restart")
+SERVER_ACTIONS: Final = ("slow_link", "slow_cpu", "hang_fsync", "rolling_restart")
 """These do not apply to clients."""
 CutDirection = Literal["both", "outgoing", "incoming"]
+_DEFAULT_CPU_SHARE = 0.1
 
 SYNTHETIC_COMMON_DEVIATION, SYNTHETIC_OWN_DEVIATION = 1e-4, 2.5e-4
 SYNTHETIC_UPDATE_RMS = math.hypot(SYNTHETIC_COMMON_DEVIATION, SYNTHETIC_OWN_DEVIATION)
@@ -171,12 +173,16 @@ class Fault(_Table, frozen=True):
     """For a partition: which of the target's connections are cut, by the side that opened them."""
     link_mbit_s: Annotated[float, msgspec.Meta(ge=0.01, le=1e5)] = 1.0
     """For slow_link."""
+    cpu_share: Annotated[float, msgspec.Meta(ge=0.01, lt=1)] = _DEFAULT_CPU_SHARE
+    """For slow_cpu: the share of each 100 ms in which the target's processes run."""
 
     def __post_init__(self) -> None:
         if self.peer and self.action not in ("partition", "slow_link"):
             raise ValueError(f'peer needs action = "partition" or "slow_link", not "{self.action}"')
         if self.direction != "both" and self.action != "partition":
             raise ValueError(f'direction needs action = "partition", not "{self.action}"')
+        if self.cpu_share != _DEFAULT_CPU_SHARE and self.action != "slow_cpu":
+            raise ValueError(f'cpu_share needs action = "slow_cpu", not "{self.action}"')
         if self.action in (SERVER_ACTIONS if self.target == "clients" else ("hang_load",)):
             raise ValueError(f'action "{self.action}" does not apply to target "{self.target}"')
 
