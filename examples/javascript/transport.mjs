@@ -32,6 +32,8 @@ function formatCdnUrl(cdn, path) {
 }
 
 export class Transport {
+  /** For one request of an upload. A proxy's status 413 lowers it. */
+  maxBodyBytes = Infinity;
   #agent;
   #cdnAgent;
   /** By base URL, the time at which the latest download failed. For one timeout that server is tried last. */

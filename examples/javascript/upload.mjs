@@ -4,6 +4,8 @@ import { computeDigest } from "./chain.mjs";
 import { hashUpdate } from "./hash.mjs";
 import { RequestError } from "./transport.mjs";
 
+const MIN_LIMITED_BODY_BYTES = 16 * 1024;
+
 function rankAggregators(transport, clientId, aggregators) {
   if (!aggregators.length) throw new RequestError("no aggregator is known");
   const computeRank = ({ node_id: nodeId, weight = 1 }) =>
@@ -40,16 +42,7 @@ export class Upload {
       ? await this.#sendRequest(transport, "GET", aggregator, { timeoutSeconds })
       : { status: "partial" };
     if (answer.status === "partial" && !answer.retry_after_seconds) {
-      const offset = answer.offset ?? 0;
-      answer = await this.#sendRequest(transport, "PUT", aggregator, {
-        headers: {
-          "Content-Type": "application/octet-stream",
-          "Upload-Length": this.payload.length,
-          "Upload-Offset": offset,
-        },
-        body: this.payload.subarray(offset),
-        timeoutSeconds,
-      });
+      answer = await this.#sendPayload(transport, aggregator, answer.offset ?? 0, timeoutSeconds);
     }
     // An older round has priority, or a verdict or confirmation is pending. The next attempt asks the same aggregator.
     if (answer.retry_after_seconds) this.#attemptCount = (this.#attemptCount - 1) | 1;
@@ -60,6 +53,27 @@ export class Upload {
   /** Ask once what has become of the update, whose round is committed. */
   async queryOutcome(transport, clientId, aggregators, timeoutSeconds) {
     return this.#sendRequest(transport, "GET", rankAggregators(transport, clientId, aggregators)[0], { timeoutSeconds });
+  }
+
+  /** Send the payload from `offset`, in several requests if a proxy limits the body size. */
+  async #sendPayload(transport, aggregator, offset, timeoutSeconds) {
+    for (;;) {
+      const body = this.payload.subarray(offset, offset + transport.maxBodyBytes);
+      const headers = {
+        "Content-Type": "application/octet-stream",
+        "Upload-Length": this.payload.length,
+        "Upload-Offset": offset,
+      };
+      try {
+        const answer = await this.#sendRequest(transport, "PUT", aggregator, { headers, body, timeoutSeconds });
+        offset += body.length;
+        if (answer.status !== "partial" || answer.retry_after_seconds || offset >= this.payload.length) return answer;
+      } catch (error) {
+        if (error.status !== 413 || body.length <= MIN_LIMITED_BODY_BYTES) throw error;
+        this.unansweredCount--;
+        transport.maxBodyBytes = Math.ceil(body.length / 2);
+      }
+    }
   }
 
   async #sendRequest(transport, method, aggregator, options) {

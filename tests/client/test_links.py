@@ -161,6 +161,48 @@ async def test_upload_tells_the_tuner_the_totals_of_its_connection() -> None:
     assert 2**21 < samples[0].acknowledged_bytes < 2**21 + 2000 and samples[0].retransmission_count < 100
 
 
+async def upload_through_proxy(tuner, size_bytes, max_body_bytes):
+    """Return the number of replies with status 413."""
+    data, received, refused_sizes = random.randbytes(size_bytes), {}, []
+
+    async def receive_body(request: web.Request) -> web.Response:
+        if request.content_length > max_body_bytes:
+            refused_sizes.append(request.content_length)
+            return web.json_response({"code": "proxy", "message": "too large"}, status=413)
+        received[int(request.headers["Upload-Offset"])] = await request.read()
+        is_complete = sum(map(len, received.values())) == size_bytes
+        return web.json_response({"status": "received" if is_complete else "partial", "incarnation": "1"})
+
+    application, samples = web.Application(client_max_size=2**22), []
+    application.router.add_put(UPLOAD_PATH, receive_body)
+    payload = SimpleNamespace(
+        size_bytes=size_bytes,
+        digest="0" * 64,
+        read=lambda offset, size: asyncio.sleep(0, data[offset : offset + size]),
+    )
+    async with TestServer(application) as server, HttpClient(ssl.create_default_context(), "token") as http:
+        aggregator = AggregatorAddress("a", str(server.make_url("")).rstrip("/"), "1")
+        send = SendUpdate(PendingUpdate("job", 1, 0, "ticket", payload), aggregator, ((0, size_bytes),), 60.0)
+        reply = await UploadAttempt(send, http, tuner).run([].append, samples.append)
+    assert reply.status == "received" and b"".join(received[offset] for offset in sorted(received)) == data
+    assert samples[-1].size_bytes == size_bytes
+    return len(refused_sizes)
+
+
+@pytest.mark.parametrize("connection_count", [1, 4])
+@pytest.mark.parametrize("max_body_bytes", [2**14, 100_000])
+async def test_upload_is_split_after_status_413_and_the_next_one_at_once(connection_count, max_body_bytes):
+    tuner = ConnectionTuner()
+    tuner.connection_count = connection_count
+    assert await upload_through_proxy(tuner, 1_000_001, max_body_bytes) > 0
+    assert await upload_through_proxy(tuner, 1_000_001, max_body_bytes) == 0
+
+
+async def test_upload_fails_if_status_413_refuses_a_short_body() -> None:
+    with pytest.raises(UnavailableError, match="status 413"):
+        await upload_through_proxy(ConnectionTuner(), 100_000, 1000)
+
+
 async def test_parts_cover_the_ranges_and_stay_near_a_blocked_one() -> None:
     parts, is_released = [], asyncio.Event()
 

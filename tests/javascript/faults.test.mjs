@@ -110,6 +110,26 @@ test("a draining aggregator gets an update only after the others have failed", O
   assert.equal((await sendUpdate()).nodeId, "draining");
 });
 
+test("status 413 splits this update and the next, but not without limit", OPTIONS, async (context) => {
+  let maxBodyBytes = 30_000;
+  const requests = [];
+  const url = await startServer(context, ({ headers }) => {
+    const [offset, sizeBytes] = [Number(headers["upload-offset"]), Number(headers["content-length"])];
+    requests.push([offset, sizeBytes]);
+    if (sizeBytes > maxBodyBytes) return [413, Buffer.from("<html>")];
+    return [200, { status: offset + sizeBytes < 50_001 ? "partial" : "received" }];
+  });
+  const transport = new Transport(PROFILE);
+  context.after(() => transport.closeConnections());
+  const sendUpdate = () =>
+    new Upload({ ticket: "ticket" }, Buffer.alloc(50_001)).sendUpdate(transport, "phone", [{ node_id: "a", url }], 60);
+  assert.equal((await sendUpdate()).status, "received");
+  assert.equal((await sendUpdate()).status, "received");
+  assert.deepEqual(requests.flat(), [0, 50_001, 0, 25_001, 25_001, 25_000, 0, 25_001, 25_001, 25_000]);
+  maxBodyBytes = 1000;
+  await assert.rejects(sendUpdate(), /413/);
+});
+
 test("a silent aggregator costs one timeout, for this update and the next", OPTIONS, async (context) => {
   const silentServer = net.createServer((socket) => socket.resume());
   await once(silentServer.listen(0, "127.0.0.1"), "listening");

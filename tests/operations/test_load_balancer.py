@@ -9,6 +9,7 @@ import pytest
 import yarl
 from aiohttp import web
 
+from fedlap.client.events import UpdateEncoded
 from fedlap.operations.cluster import changes
 from fedlap.operations.cluster.provisioning import create_access_profile, get_node_directory
 from fedlap.protocol.device_messages import BLOB_PATH
@@ -68,6 +69,27 @@ async def test_job_survives_failures_with_every_request_through_the_balancer(tmp
             await job.verify_completion(*devices)
     assert all(url.startswith(public_url + "/") for url in requested_urls)
     assert any(url.startswith(public_url + "/aggregator-2/v1/uploads/") for url in requested_urls)
+
+
+async def test_job_finishes_behind_a_balancer_that_limits_the_body_size(tmp_path, public_authority):
+    port, max_body_bytes = reserve_port(), 2**15
+    async with (
+        run_cluster(
+            tmp_path / "cluster", 3, 2, policy=STATED_POLICY, public_url=f"https://127.0.0.1:{port}/{{node}}"
+        ) as cluster,
+        run_nginx(
+            *("load-balancer.conf", tmp_path / "nginx", cluster.directory, port, public_authority),
+            max_body_bytes=max_body_bytes,
+        ),
+    ):
+        changes.set_public_url(cluster.directory, f"https://127.0.0.1:{port}")
+        job = TinyJob(cluster, tmp_path, "limited")
+        devices = job.create_devices()
+        await job.submit_job(3, 600_000)
+        async with job.operator, run_devices(*devices):
+            await job.verify_completion(*devices)
+    updates = [event.update for device in devices for event in device.list_events(UpdateEncoded)]
+    assert max(update.payload.size_bytes for update in updates) > 2 * max_body_bytes
 
 
 async def test_balancer_streams_uploads_and_exposes_only_the_device_api(tmp_path, public_authority):

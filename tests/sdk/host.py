@@ -112,6 +112,10 @@ class Host:
         headers = dict(line.split(": ", 1) for line in request["headers"].decode().splitlines())
         headers["Content-Length"] = request["body_size_bytes"]
         try:
+            if request["body_size_bytes"] > self.arguments.max_body_bytes:
+                print(json.dumps({"type": "body_refused"}) + "\n", end="", flush=True)
+                library.fedlap_end_request(self.client, request_id, 413, None)
+                return
             path = urllib.parse.urlunsplit(("", "", *url[2:]))
             connection.request(request["method"].decode(), path, self.read_body(request_id), headers)
             response = connection.getresponse()
@@ -155,6 +159,7 @@ if __name__ == "__main__":
         parser.add_argument(name, type=Path)
     parser.add_argument("--job-count", type=int, default=1)
     parser.add_argument("--hang-chats", action="store_true")
+    parser.add_argument("--max-body-bytes", type=float, default=math.inf, help="Larger ones get status 413.")
     parser.add_argument("--attest", nargs="+", help="It gets the statement and its digest, and prints JSON.")
     Host(parser.parse_args()).run_client()
     os._exit(0)  # A thread of the client may be in a hanging callback.

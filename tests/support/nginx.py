@@ -34,6 +34,7 @@ async def run_nginx(
     issuer: KeyPair | None = None,
     dns_port: int | None = None,
     cdn_key: str = "",
+    max_body_bytes: int = 0,
 ) -> AsyncIterator[subprocess.Popen[bytes]]:
     """`issuer` signs nginx's own certificate. The default is the cluster's authority.
 
@@ -50,6 +51,7 @@ async def run_nginx(
     text = re.sub(r"server [\w-]+\.example:", "server 127.0.0.2:", text)
     text = re.sub(r"resolver [\d.]+;", f"resolver 127.0.0.1:{dns_port} ipv6=off;" if dns_port else "", text)
     text = text.replace("listen 443", f"listen 127.0.0.1:{port}").replace("processes auto", "processes 1")
+    text = text.replace("client_max_body_size 0;", f"client_max_body_size {max_body_bytes};")
     issuer = issuer or load_authority(cluster_directory).rings["certificate"].active_key
     certificate = issue_certificate(issuer, "nginx", ["127.0.0.1"])
     directory.mkdir()

@@ -6,7 +6,7 @@
 namespace fedlap::sdk {
 namespace {
 
-constexpr size_t kMaxUnannouncedBytes = 1 << 20;
+constexpr size_t kMaxUnannouncedBytes = 1 << 20, kMinLimitedBodyBytes = 16 << 10;
 // The host reports what it has written, of which this much may still be in the socket's buffer.
 constexpr double kMaxBufferedBytes = 4 << 20, kMinExpectedRate = 32768;
 constexpr double kMaxHoldSeconds = 25;
@@ -97,7 +97,8 @@ void Uploads::start_request(const PendingUpdate& update, Transfer& transfer) {
     const ByteView bytes = transfer.file->get_bytes();
     request.headers += "Upload-Length: " + std::to_string(bytes.size()) +
                        "\nUpload-Offset: " + std::to_string(transfer.offset) + "\n";
-    request.body = bytes.subspan(transfer.offset), request.body_owner = transfer.file;
+    const size_t body_bytes = std::min<size_t>(bytes.size() - transfer.offset, max_body_bytes_);
+    request.body = bytes.subspan(transfer.offset, body_bytes), request.body_owner = transfer.file;
   }
   const double stall_seconds = context_.reply.stall_timeout_seconds;
   const double drain_seconds = std::min<double>(request.body.size(), kMaxBufferedBytes) /
@@ -139,8 +140,13 @@ std::optional<UpdateOutcome> Uploads::handle_response(const PendingUpdate& updat
     transfer.step = Step::kQuery;
     return std::nullopt;
   }
+  if (response.status == 413 && sent_bytes > kMinLimitedBodyBytes) {
+    max_body_bytes_ = (sent_bytes + 1) / 2;
+    return std::nullopt;
+  }
+  const bool is_body_stored = sent_bytes == max_body_bytes_ && reply.offset >= transfer.offset + sent_bytes;
   if (reply.status == "partial" && reply.offset < transfer.file->get_bytes().size() &&
-      transfer.step == Step::kQuery) {
+      (transfer.step == Step::kQuery || is_body_stored)) {
     if (reply.offset > transfer.offset) transfer.failure_count = 0;
     transfer.offset = reply.offset, transfer.step = Step::kSend;
     return std::nullopt;

@@ -29,7 +29,7 @@ class Uploads {
  private:
   enum class Step {
     kQuery,      // A GET learns the offset, or the verdict after a receipt.
-    kSend,       // A PUT sends the rest.
+    kSend,       // A PUT sends the rest, up to max_body_bytes_.
     kKeep,       // The receipt is final while its incarnation is listed.
     kQueryOnce,  // The round is committed, and the running GET decides.
   };
@@ -54,6 +54,7 @@ class Uploads {
 
   Context& context_;
   std::map<Digest, Transfer> transfers_;
+  size_t max_body_bytes_ = SIZE_MAX;  // A proxy's status 413 lowers it.
   Digest refused_credential_digest_;
   int refused_round_ = 0, refused_round_count_ = 0;
   double next_round_time_ = -INFINITY;

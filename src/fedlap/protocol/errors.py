@@ -84,6 +84,10 @@ class OverloadedError(UnavailableError):
     code = "overloaded"
 
 
+class BodyTooLargeError(UnavailableError):
+    """A proxy has answered with status 413. The caller may send a shorter body."""
+
+
 class TokenRefusedError(UnavailableError):
     """One replica gives no status because it refuses the token. Its clock or its keys may be the cause."""
 

@@ -342,6 +342,10 @@ async def read_reply(
 
 
 async def _read_error(response: aiohttp.ClientResponse) -> FedlapError:
+    if response.status == 413:
+        return errors.BodyTooLargeError(
+            f"{response.method} {response.url} returned status 413: check the proxy's limit on body size"
+        )
     try:
         reply = decode_message(await read_limited(response.content, _MAX_ERROR_SIZE_BYTES), ErrorReply)
     except InvalidInputError:

@@ -4,6 +4,7 @@ journal/parallel-ranges.md and journal/connection-grants.md have the measurement
 """
 
 import math
+import sys
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from fedlap.protocol.device_messages import CONNECTION_LIMIT_HEADER, MAX_TRANSFE
 
 PART_BYTES = 512 * 1024
 _MAX_PART_BYTES = 4 * PART_BYTES
+_MIN_LIMITED_BODY_BYTES = 16 * 1024
 _MIN_PROBED_BYTES = 8 * PART_BYTES
 _MIN_PROBED_SECONDS = 4.0
 _TRANSFERS_PER_PROBE = 8
@@ -44,6 +46,8 @@ class ConnectionTuner:
         self.granted_count = MAX_TRANSFER_CONNECTIONS
         self.part_bytes = PART_BYTES
         """It grows towards one sample's duration: in short parts, the wait for each reply looks like loss."""
+        self.max_body_bytes = sys.maxsize
+        """For one request of an upload. A proxy's status 413 lowers it."""
         self._transfer_count = 0
         """Since the last probe."""
         self._single_rate: float | None = None
@@ -79,6 +83,13 @@ class ConnectionTuner:
         grant = response_headers.get(CONNECTION_LIMIT_HEADER, "")
         granted_count = int(grant) if grant.isdecimal() else MAX_TRANSFER_CONNECTIONS
         self.granted_count = min(max(granted_count, 1), MAX_TRANSFER_CONNECTIONS)
+
+    def lower_body_limit(self, refused_bytes: int) -> bool:
+        """Set max_body_bytes to at most half of `refused_bytes`. Return False if that is too short."""
+        if refused_bytes <= _MIN_LIMITED_BODY_BYTES:
+            return False
+        self.max_body_bytes = min(self.max_body_bytes, (refused_bytes + 1) // 2)
+        return True
 
     def record_loss(self, sample: LossSample) -> None:
         if sample.retransmission_count > sample.acknowledged_bytes // (2 * _LOSS_SAMPLE_BYTES):

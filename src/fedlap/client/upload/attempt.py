@@ -10,7 +10,7 @@ from fedlap.client.state.links import ConnectionTuner, RateMonitor
 from fedlap.client.state.operations import SendUpdate, TransferMeasured
 from fedlap.client.upload.request import UploadRequest
 from fedlap.protocol.device_messages import UploadReply
-from fedlap.protocol.errors import UnavailableError
+from fedlap.protocol.errors import BodyTooLargeError, UnavailableError
 from fedlap.runtime.tasks import run_until_first_exit
 from fedlap.transport.http_client import HttpClient
 
@@ -75,12 +75,25 @@ class UploadAttempt:
     async def _send_part(self, start: int, stop: int) -> bool:
         if self._first_parallel_index is None and self._tuner.connection_count > 1:
             self._first_parallel_index = len(self._requests)
-        await self._send_request((start, stop))
-        return self._should_continue()
+        while True:
+            body_stop = min(stop, start + self._tuner.max_body_bytes)
+            try:
+                await self._send_request((start, body_stop))
+            except BodyTooLargeError:
+                if not self._tuner.lower_body_limit(body_stop - start):
+                    raise
+                continue
+            if body_stop == stop or not self._should_continue():
+                return self._should_continue()
+            start = body_stop
 
     async def _send_request(self, byte_range: tuple[int, int] | None) -> None:
         self._requests.append(request := UploadRequest(self._send.update, byte_range))
-        reply = await request.send_body(self._http, self._send.aggregator.url)
+        try:
+            reply = await request.send_body(self._http, self._send.aggregator.url)
+        except BodyTooLargeError:
+            self._requests.remove(request)  # It has neither delivered bytes nor stalled.
+            raise
         self._tuner.apply_grant(request.response_headers)
         self._tuner.record_loss(request.loss_sample)
         if self._reply is None or self._reply.status == "partial":
