@@ -3,7 +3,7 @@
 python -m benchmarks.submission [--blocks 30] [--round-trip-ms 120] [--mbit-s 1000]
 
 The operator reaches each site at the same rate, without delay.
-It needs disk space for four copies of the model.
+The first line has the time at which each coordinator stored each block. It needs disk space for four copies of the model.
 """
 
 import argparse
@@ -39,11 +39,13 @@ async def measure_submissions(directory, nodes, model):
             submission = JobSubmission(
                 job_id, JobSpec(rounds=2, clients_per_round=100, fleet_size=10**6), model
             )
-            start_time = time.monotonic()
+            start_time = time.time()
             await operator.submit_job(submission, (directory / "model").joinpath)
-            print(
-                json.dumps({"model": job_id, "seconds": round(time.monotonic() - start_time, 1)}), flush=True
-            )
+            figures = {"model": job_id, "seconds": round(time.time() - start_time, 1)}
+            for node in sorted(directory.glob("nodes/coordinator-*")) if job_id == "new" else ():
+                paths = filter(Path.exists, (node / "data/blobs" / item for item in model.block_digests))
+                figures[node.name] = [round(path.stat().st_mtime - start_time, 1) for path in paths]
+            print(json.dumps(figures), flush=True)
 
 
 def main():
