@@ -15,6 +15,8 @@ DROP_PATH = "/node/v1/seal/drop"  # DropRequest -> empty
 PARTIAL_SUM_PATH = "/node/v1/seal/partial-sum"  # RangeRequest -> encoded sums, or PeerFailure as JSON
 
 MAX_RANGE_SUM_COUNT = 2**20
+RANGE_SUM_COUNT = 2**19
+"""Of the leader's requests. One connection sends 2 MiB in one round trip, but not 4 MiB."""
 
 
 class SealLabel(Message, frozen=True):
@@ -73,7 +75,7 @@ class RangeRequest(Message, frozen=True):
     @property
     def rotation(self) -> int:
         """Differs between consecutive ranges. Each round takes the same paths, whose connections are open."""
-        return self.start // MAX_RANGE_SUM_COUNT
+        return self.start // RANGE_SUM_COUNT
 
 
 class PeerFailure(Message, frozen=True):

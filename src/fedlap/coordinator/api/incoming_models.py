@@ -15,7 +15,6 @@ from fedlap.codec.grid import TensorStatistics, estimate_block_statistics
 from fedlap.coordinator.api.disk_space import DiskSpace, estimate_working_bytes
 from fedlap.coordinator.leader import Leader
 from fedlap.coordinator.state.local_blobs import STAGING_PIN_SECONDS, LocalBlobs
-from fedlap.coordinator.state.store import MIN_PREFETCH_BYTES
 from fedlap.protocol.errors import FedlapError, InvalidInputError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.layout import BlockDtype, BlockLayout
@@ -26,6 +25,8 @@ from fedlap.runtime.tasks import run_all
 
 _RENEWAL_SECONDS = PREFETCH_RETENTION_SECONDS / 4
 _CACHED_BLOCK_COUNT = 2048
+_MIN_MODEL_SIZE_BYTES = 4 * 2**20
+"""A smaller model is replicated within a round trip."""
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +57,7 @@ class IncomingModels:
     def expect_model(self, job: JobDescriptor, model: ImportedModel) -> None:
         sizes, now = dict(list_blob_sizes(model)), time.monotonic()
         self._models = {key: item for key, item in self._models.items() if item.expiry_time > now}
-        if sum(sizes.values()) >= MIN_PREFETCH_BYTES:
+        if sum(sizes.values()) >= _MIN_MODEL_SIZE_BYTES:
             self._models[model.block_digests] = _ExpectedModel(job, model, sizes, now + STAGING_PIN_SECONDS)
 
     def forget_model(self, model: ImportedModel) -> None:

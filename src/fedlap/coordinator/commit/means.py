@@ -13,7 +13,7 @@ from fedlap.protocol.errors import IntegrityError
 from fedlap.protocol.key_holder_messages import MaskSumRequest, RoundReference
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.privacy import STRIPE_COUNT
-from fedlap.protocol.seal_messages import MAX_RANGE_SUM_COUNT
+from fedlap.protocol.seal_messages import RANGE_SUM_COUNT
 from fedlap.replication.blobs import ReplicaBlobs
 from fedlap.runtime.key_holders import KeyHolderClient
 from fedlap.runtime.tasks import run_all
@@ -21,6 +21,8 @@ from fedlap.runtime.tasks import run_all
 # One range is reduced while the previous one of that aggregator is in transit, or encoded and written.
 _RANGES_IN_FLIGHT_PER_AGGREGATOR = 2
 _LOCAL_RANGES_IN_FLIGHT = 6
+_MASK_RANGES_IN_FLIGHT = 12
+_MIN_RANGE_PARAMETERS = 2**20
 _MAX_RANGE_FACTOR = 4
 
 
@@ -29,19 +31,19 @@ async def collect_masked_sums(attempt: SealAttempt, sums: Sums, blobs: ReplicaBl
 
     Return the digest of their local blob, which is written while later ranges arrive.
     """
-    filled = {start: asyncio.Event() for start in range(0, sums.size, MAX_RANGE_SUM_COUNT)}
+    filled = {start: asyncio.Event() for start in range(0, sums.size, RANGE_SUM_COUNT)}
     starts = iter(filled)
 
     async def reduce_ranges() -> None:
         for start in starts:
-            await attempt.reduce_range(start, sums[start : start + MAX_RANGE_SUM_COUNT])
+            await attempt.reduce_range(start, sums[start : start + RANGE_SUM_COUNT])
             await reach_step("seal.range_reduced")
             filled[start].set()
 
     async def iterate_chunks() -> AsyncIterator[memoryview]:
         for start, event in filled.items():
             await event.wait()
-            yield sums[start : start + MAX_RANGE_SUM_COUNT].data.cast("B")
+            yield sums[start : start + RANGE_SUM_COUNT].data.cast("B")
 
     async def reduce_all_ranges() -> None:
         task_count = _RANGES_IN_FLIGHT_PER_AGGREGATOR * attempt.source_count
@@ -61,7 +63,7 @@ class RoundMean:
     ) -> None:
         self.contributions, self.statistics = tuple(contributions), unmasked.statistics
         # Every step of a range waits for the event loop and the interpreter lock, so ranges are large.
-        self.range_size = MAX_RANGE_SUM_COUNT * min(STRIPE_COUNT // stripe_count, _MAX_RANGE_FACTOR)
+        self.range_size = _MIN_RANGE_PARAMETERS * min(STRIPE_COUNT // stripe_count, _MAX_RANGE_FACTOR)
         """In parameters of the block."""
         self._unmasked = unmasked
 
@@ -79,11 +81,11 @@ async def unmask_sums(
     timeout_seconds: float,
 ) -> RoundMean:
     """Subtract the key holders' sum of masks from the collected `sums` of the released `contributions`."""
-    mask_sums, starts = np.empty_like(sums), iter(range(0, sums.size, MAX_RANGE_SUM_COUNT))
+    mask_sums, starts = np.empty_like(sums), iter(range(0, sums.size, RANGE_SUM_COUNT))
 
     async def fetch_ranges() -> None:
         for start in starts:
-            part = mask_sums[start : start + MAX_RANGE_SUM_COUNT]
+            part = mask_sums[start : start + RANGE_SUM_COUNT]
             request = MaskSumRequest(reference, start, start + part.size)
             words = await key_holders.fetch_mask_sum(request, timeout_seconds)
             if len(words) != part.nbytes:
@@ -91,6 +93,6 @@ async def unmask_sums(
             await asyncio.to_thread(np.copyto, part, np.frombuffer(words, part.dtype))
             await reach_step("release.range_unmasked")
 
-    await run_all(*(fetch_ranges() for _ in range(_LOCAL_RANGES_IN_FLIGHT)))
+    await run_all(*(fetch_ranges() for _ in range(_MASK_RANGES_IN_FLIGHT)))
     unmasked = await asyncio.to_thread(scheme.unmask_round, reference.round, contributions, sums, mask_sums)
     return RoundMean(contributions, unmasked, scheme.widths[0])

@@ -127,9 +127,19 @@ class Sealer:
         """Return the selection, and its encoded contributor list."""
         replies = await attempt.freeze_round()
         await reach_step("seal.frozen")
-        selection = select_contributions(chain.descriptor, replies.values())
-        contributors = encode_contributors(chain, selection)
-        attempt.set_selection(compute_digest(contributors), assign_contributions(selection, replies))
+
+        def select_and_encode() -> tuple[list[Contribution], bytes, str, dict[str, list[str]]]:
+            selection = select_contributions(chain.descriptor, replies.values())
+            contributors = encode_contributors(chain, selection)
+            return (
+                selection,
+                contributors,
+                compute_digest(contributors),
+                assign_contributions(selection, replies),
+            )
+
+        selection, contributors, digest, parts = await asyncio.to_thread(select_and_encode)
+        attempt.set_selection(digest, parts)
         await reach_step("seal.selected")
         return selection, contributors
 

@@ -1,11 +1,15 @@
 """Which of the frozen updates a seal counts, and which aggregator adds each. Nothing here does I/O."""
 
+import functools
+import operator
 from collections.abc import Callable, Collection, Iterable, Mapping, Set
 
 from fedlap.protocol.errors import ConflictError
 from fedlap.protocol.job import JobDescriptor
 from fedlap.protocol.manifest import Contribution
 from fedlap.protocol.seal_messages import FreezeReply
+
+_get_client_id = operator.attrgetter("client_id")
 
 
 class SelectionError(ConflictError):
@@ -21,33 +25,38 @@ def select_contributions(job: JobDescriptor, replies: Collection[FreezeReply]) -
 
     Raises SelectionError if the updates do not suffice.
     """
-    offered = [contribution for reply in replies for contribution in reply.contributions]
     # An aggregator whose part lacks one of its merged updates loses all of them.
     merged_ids = frozenset[str]().union(*(reply.merged_ids for reply in replies))
-    ages: dict[Contribution, float] = {}
-    for reply in replies:
-        for item, age_seconds in zip(reply.contributions, reply.ages_seconds, strict=False):
-            ages[item] = max(ages.get(item, age_seconds), age_seconds)
+    candidates = (
+        item
+        for reply in replies
+        for item in reply.contributions
+        if item.client_id in reply.merged_ids or item.client_id not in merged_ids
+    )
+
+    @functools.cache
+    def collect_ages() -> dict[Contribution, float]:
+        ages: dict[Contribution, float] = {}
+        for reply in replies:
+            for item, age_seconds in zip(reply.contributions, reply.ages_seconds, strict=False):
+                ages[item] = max(ages.get(item, age_seconds), age_seconds)
+        return ages
+
     selection = _keep_best(
-        (
-            item
-            for reply in replies
-            for item in reply.contributions
-            if item.client_id in reply.merged_ids or item.client_id not in merged_ids
-        ),
-        lambda item: item.client_id,
-        ages,
+        candidates, _get_client_id, lambda item: (collect_ages().get(item, 0.0), _rank_contribution(item))
     )
     tags = {digest: tag for reply in replies for digest, tag in reply.credential_tags.items()}
-    selection = _keep_best(selection, lambda contribution: tags[contribution.digest], {})
-    selection = sorted(selection, key=_rank_contribution)[-job.get_masking().max_stripe_updates :]
-    uncounted_ids = {item.client_id for item in offered} - {item.client_id for item in selection}
+    selection = _keep_best(selection, lambda item: tags[item.digest], _rank_contribution)
+    if len(selection) > (max_count := job.get_masking().max_stripe_updates):
+        selection = sorted(selection, key=_rank_contribution)[-max_count:]
     if len(selection) < job.min_updates:
+        offered_ids = [item.client_id for reply in replies for item in reply.contributions]
         raise SelectionError(
-            f"{len(selection)} of {len(offered)} updates count, fewer than min_updates = {job.min_updates}",
-            uncounted_ids,
+            f"{len(selection)} of {len(offered_ids)} updates count, "
+            f"fewer than min_updates = {job.min_updates}",
+            set(offered_ids).difference(map(_get_client_id, selection)),
         )
-    return sorted(selection, key=lambda contribution: contribution.client_id)
+    return sorted(selection, key=_get_client_id)
 
 
 def assign_contributions(
@@ -74,7 +83,12 @@ def _rank_contribution(item: Contribution) -> tuple[int, int, int, str, str]:
 def _keep_best(
     contributions: Iterable[Contribution],
     get_key: Callable[[Contribution], str],
-    ages: Mapping[Contribution, float],
+    get_rank: Callable[[Contribution], tuple[object, ...]],
 ) -> list[Contribution]:
-    ranked = sorted(contributions, key=lambda item: (ages.get(item, 0.0), _rank_contribution(item)))
-    return list({get_key(item): item for item in ranked}.values())
+    """Keys are rarely shared, so only those contributions are ranked."""
+    best_items: dict[str, Contribution] = {}
+    for item in contributions:
+        other = best_items.setdefault(key := get_key(item), item)
+        if other is not item and get_rank(item) >= get_rank(other):
+            best_items[key] = item
+    return list(best_items.values())

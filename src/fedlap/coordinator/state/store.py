@@ -23,8 +23,8 @@ from fedlap.security.generations import list_token_keys
 from fedlap.security.roles import USER_ROLES, Role
 from fedlap.security.tokens import Identity, RejectedTokenError
 
-# A smaller blob is replicated in about the time of the round trip that its prefetch would add.
-MIN_PREFETCH_BYTES = 4 * 2**20
+# Fewer bytes cross 1 Gbit/s within the two round trips between sites that their prefetch would add.
+_MIN_PREFETCH_BYTES = 32 * 2**20
 
 logger = logging.getLogger(__name__)
 
@@ -82,14 +82,11 @@ class StateStore:
         await self._leadership.prefetch_blobs(digests)
 
     async def prefetch_round_blobs(self, digests: Collection[str]) -> None:
-        """Prefetch the large blobs of a round's transition, if another job could wait for it."""
+        """Prefetch the blobs of a round's transition, if they are large and another job could wait for it."""
         if len(self.state.list_running_ids()) > 1:
-            get_path = self._blobs.store.get_path
-            large_digests = await asyncio.to_thread(
-                lambda: [item for item in digests if get_path(item).stat().st_size >= MIN_PREFETCH_BYTES]
-            )
-            if large_digests:
-                await self.prefetch_blobs(large_digests)
+            paths = map(self._blobs.store.get_path, digests)
+            if await asyncio.to_thread(sum, (path.stat().st_size for path in paths)) >= _MIN_PREFETCH_BYTES:
+                await self.prefetch_blobs(digests)
 
     async def update_state(
         self, transition: Callable[[ServiceState], ServiceState], actor: Actor = SERVICE_ACTOR
