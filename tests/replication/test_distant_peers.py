@@ -89,6 +89,34 @@ async def test_small_write_needs_one_short_request_per_follower(tmp_path, envelo
         )
 
 
+@pytest.mark.parametrize(("size_bytes", "attached_count"), [(400_000, 3), (2_000_000, 1)])
+async def test_a_medium_blob_joins_a_download_that_is_needed_anyway(
+    tmp_path, envelopes, size_bytes, attached_count
+):
+    async with run_services(tmp_path, 3) as services:
+        leader, leadership = await find_leader(services)
+        digests = [leader.blobs.write_blob(os.urandom(size)) for size in (1000, 300_000, size_bytes)]
+        await leadership.write(b"state", digests)
+        await wait_until(lambda: all(item.blobs.verify_blob(key) for item in services for key in digests))
+    assert max(len(envelope.blobs) for envelope in envelopes) == attached_count
+
+
+async def test_concurrent_blobs_share_the_ranges_in_flight(tmp_path, monkeypatch, envelopes):
+    async def count_and_read(stream, max_size_bytes):
+        counts.append(counts[-1] + 1)
+        await asyncio.sleep(0.2)
+        counts.append(counts[-1] - 1)
+        return await read_limited(stream, max_size_bytes)
+
+    counts, read_limited = [0], blob_download.read_limited
+    monkeypatch.setattr(blob_download, "read_limited", count_and_read)
+    monkeypatch.setattr(blob_download, "RANGE_BYTES", 1000)
+    async with run_services(tmp_path, 2) as services:
+        leader, leadership = await find_leader(services)
+        await leadership.prefetch_blobs([leader.blobs.write_blob(os.urandom(20_000)) for _ in range(2)])
+    assert 0 < max(counts) <= blob_download.PARALLEL_RANGE_COUNT
+
+
 async def test_record_is_sent_whole_if_the_follower_has_another_base(tmp_path):
     async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
@@ -122,10 +150,10 @@ async def test_large_blob_arrives_in_ranges_and_resumes_after_a_failed_one(
 async def test_prefetched_blobs_arrive_in_ranges_while_another_write_announces_its_own(
     tmp_path, monkeypatch, envelopes
 ):
-    async def record_and_download(http, url, writer, size_bytes):
+    async def record_and_download(http, url, writer, size_bytes, slots):
         if url.endswith(min(digests)):
             await is_written.wait()
-        await download_rest(http, url, writer, size_bytes)
+        await download_rest(http, url, writer, size_bytes, slots)
         sizes.add(size_bytes)
 
     sizes, is_written, download_rest = set(), asyncio.Event(), network.download_rest

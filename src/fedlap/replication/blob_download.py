@@ -19,15 +19,18 @@ from fedlap.transport.streams import read_limited
 
 RANGE_BYTES = 2 * 2**20
 """Linux lets one connection have at most 4 MiB in flight, which is 28 MB/s at 150 ms."""
-_PARALLEL_RANGE_COUNT = 12
+PARALLEL_RANGE_COUNT = 12
+"""From one peer. More overflow the link's queue, and BBR then keeps a low rate on some connections."""
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=3.0, sock_read=5.0)
 
 
-async def download_rest(http: HttpClient, url: str, writer: BlobWriter, size_bytes: int) -> None:
+async def download_rest(
+    http: HttpClient, url: str, writer: BlobWriter, size_bytes: int, slots: asyncio.Semaphore
+) -> None:
     """Append the bytes that `writer` lacks. `size_bytes` is 0 unless a distant leader has announced it."""
     if size_bytes > RANGE_BYTES:
         with contextlib.suppress(UnavailableError, InvalidInputError):
-            return await _copy_ranges(http, url, writer, size_bytes)
+            return await _copy_ranges(http, url, writer, size_bytes, slots)
     try:
         await http.complete_download(url, writer, _TIMEOUT)
     except (NotFoundError, IntegrityError, UnavailableError):
@@ -36,13 +39,15 @@ async def download_rest(http: HttpClient, url: str, writer: BlobWriter, size_byt
         raise UnavailableError(str(error)) from error
 
 
-async def _copy_ranges(http: HttpClient, url: str, writer: BlobWriter, size_bytes: int) -> None:
+async def _copy_ranges(
+    http: HttpClient, url: str, writer: BlobWriter, size_bytes: int, slots: asyncio.Semaphore
+) -> None:
     """Append the rest of the blob in order, from ranges that are downloaded in parallel."""
 
     async def download_range(start: int) -> bytes:
         stop = min(start + RANGE_BYTES, size_bytes)
         headers = {"Range": f"bytes={start}-{stop - 1}"}
-        async with http.request("GET", url, headers=headers, timeout=_TIMEOUT) as response:
+        async with slots, http.request("GET", url, headers=headers, timeout=_TIMEOUT) as response:
             data = await read_limited(response.content, stop - start)
         if len(data) != stop - start:
             raise UnavailableError(f"GET {url} returned {len(data)} bytes for a range of {stop - start}")
@@ -52,7 +57,7 @@ async def _copy_ranges(http: HttpClient, url: str, writer: BlobWriter, size_byte
     try:
         for start in range(writer.size_bytes, size_bytes, RANGE_BYTES):
             tasks.append(asyncio.create_task(download_range(start)))
-            while len(tasks) >= (_PARALLEL_RANGE_COUNT if start + RANGE_BYTES < size_bytes else 1):
+            while len(tasks) >= (PARALLEL_RANGE_COUNT if start + RANGE_BYTES < size_bytes else 1):
                 await asyncio.to_thread(writer.write, await tasks.popleft())
     finally:
         for task in tasks:

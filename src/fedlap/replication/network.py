@@ -18,7 +18,7 @@ from fedlap.protocol.errors import (
     UnavailableError,
 )
 from fedlap.protocol.node_messages import NODE_BLOB_PATH
-from fedlap.replication.blob_download import download_rest
+from fedlap.replication.blob_download import PARALLEL_RANGE_COUNT, download_rest
 from fedlap.replication.environment import MIN_DISTANT_SECONDS, PeerStoppedError
 from fedlap.replication.messages import (
     EMPTY_RECORD,
@@ -32,6 +32,7 @@ from fedlap.replication.messages import (
     Request,
 )
 from fedlap.replication.record_delta import apply_delta, create_delta
+from fedlap.replication.storage.fetcher import MAX_DOWNLOADS_PER_SOURCE
 from fedlap.runtime.config import NodeConfig, PeerConfig
 from fedlap.runtime.node import NodeContext, create_node_client
 from fedlap.runtime.server import serve_port
@@ -45,6 +46,8 @@ _QUERY_TIMEOUT_SECONDS = 5.0  # A new connection to the farthest site takes 2 s.
 _ROUND_TRIP_SAMPLE_COUNT = 64
 _MAX_BLOB_SIZE_COUNT = 1024
 MAX_ATTACHED_BYTES = 2**20
+_MAX_BYTES_BEFORE_DOWNLOAD = 2**17
+"""If a download follows anyway, a larger blob joins it: the record's connection may be in slow start."""
 NEAR_COPY_TIMEOUT_SECONDS = 2.0
 _NEAR_COPY_POLL_SECONDS = 0.05
 
@@ -94,6 +97,7 @@ class HttpNetwork:
         self._earlier_ids = list(self.urls)[: list(self.urls).index(node.config.node_id)]
         self.partial_blobs = PartialBlobs(blobs)
         self._round_trips = {key: deque[float]((), _ROUND_TRIP_SAMPLE_COUNT) for key in self.urls}
+        self._range_slots = {key: asyncio.Semaphore(PARALLEL_RANGE_COUNT) for key in self.urls}
         self._peer_records: dict[str, Record] = {}
         """The record that each peer last reported or acknowledged."""
         self._attached_positions: dict[str, tuple[int, int]] = {}
@@ -174,7 +178,11 @@ class HttpNetwork:
         store, sizes, blobs = self.partial_blobs.store, {}, list[bytes]()
         with contextlib.suppress(FedlapError, OSError):
             sizes = {digest: store.get_path(digest).stat().st_size for digest in digests}
+            has_download = sum(sizes.values()) > max_bytes
             for digest in sorted(sizes, key=sizes.__getitem__):
+                can_join_download = has_download and len(sizes) <= MAX_DOWNLOADS_PER_SOURCE
+                if can_join_download and sizes[digest] > _MAX_BYTES_BEFORE_DOWNLOAD:
+                    break
                 if sum(map(len, blobs)) + sizes[digest] <= max_bytes:
                     blobs.append(store.read_blob(digest))
                     del sizes[digest]
@@ -208,7 +216,8 @@ class HttpNetwork:
         url = self._replication_urls[peer_id] + NODE_BLOB_PATH.format(digest=digest)
         try:
             async with self.partial_blobs.open_writer(f"{peer_id} {digest}") as writer:
-                await download_rest(self._http.bulk_client, url, writer, self._blob_sizes.get(digest, 0))
+                size_bytes, slots = self._blob_sizes.get(digest, 0), self._range_slots[peer_id]
+                await download_rest(self._http.bulk_client, url, writer, size_bytes, slots)
                 await asyncio.to_thread(writer.finish, digest)
         finally:
             # A part may hold mask seeds, so it must not outlive the blob.
