@@ -111,10 +111,10 @@ async def test_concurrent_blobs_share_the_ranges_in_flight(tmp_path, monkeypatch
     counts, read_limited = [0], blob_download.read_limited
     monkeypatch.setattr(blob_download, "read_limited", count_and_read)
     monkeypatch.setattr(blob_download, "RANGE_BYTES", 1000)
-    async with run_services(tmp_path, 2) as services:
+    async with run_services(tmp_path, 3) as services:
         leader, leadership = await find_leader(services)
         await leadership.prefetch_blobs([leader.blobs.write_blob(os.urandom(20_000)) for _ in range(2)])
-    assert 0 < max(counts) <= blob_download.PARALLEL_RANGE_COUNT
+    assert 0 < max(counts) <= (len(services) - 1) * blob_download.PARALLEL_RANGE_COUNT
 
 
 async def test_record_is_sent_whole_if_the_follower_has_another_base(tmp_path):
