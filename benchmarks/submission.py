@@ -3,7 +3,8 @@
 python -m benchmarks.submission [--blocks 30] [--round-trip-ms 120] [--mbit-s 1000]
 
 The operator reaches each site at the same rate, without delay.
-The first line has the time at which each coordinator stored each block. It needs disk space for four copies of the model.
+The first line has the time at which each coordinator stored each block.
+It needs disk space for four copies of the model.
 """
 
 import argparse
