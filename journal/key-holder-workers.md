@@ -91,6 +91,21 @@ The record stores the `Selection`. An earlier version's `Release` is converted w
 The times are the best of three, in one process on a busy host. They cover encoding, decoding and the selection's checks, without the masks and the charges.
 So the selection's Python was not the cause at 7,000 updates. These runs had no network delay, and do not show the gain in round trips.
 
+## CPU time at a low rate
+
+At 70 updates a second, nearly every update has its own requests. A profile showed no dominant function: the time went to socket writes, calls to workers and each commit's durable files.
+
+`python -m benchmarks.key_holders --updates 2100 --parameters 100000 --rates 70 --upload-seconds 3`, once per variant. All ran at the same time on four cores of a busy host, without network delay.
+
+| Variant | CPU ms per update: leader | Workers | Each follower | Median delay of a verdict | Kept |
+|---|---|---|---|---|---|
+| Hints every 0.25 s | 4.96 | 2.75 | 1.76 | 0.15 s | |
+| Hints every second | 4.42 | 2.29 | 1.78 | 0.15 s | Yes |
+| That, and 0.5 s between an aggregator's queries | 3.07 | 2.27 | 1.50 | 0.39 s | No |
+| Hints every 0.25 s, and always 0.25 s between commits | 3.93 | 2.74 | 1.02 | 0.21 s | No |
+
+The last two also delay the verdicts at a deadline. They need the deadline in `OpenRound` and an urgency in `CheckRequest`, which are not built.
+
 ## What remains
 
 - A release of 65,000 updates still blocks the event loop for over 0.3 s; followers wait 5 s.

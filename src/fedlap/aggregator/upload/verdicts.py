@@ -17,7 +17,9 @@ _MIN_TIMEOUT_SECONDS = 1.0
 # The key holders open a dozen aggregators' full requests in this time.
 _TIMEOUT_SECONDS_PER_QUERY = 0.03
 _ENVELOPES_PER_REQUEST = 128
-_HINT_INTERVAL_SECONDS = 0.25
+# Larger batches cost the key holders less per hint. An upload without a hint still gets its verdict.
+_HINT_INTERVAL_SECONDS = 1.0
+_HINT_RETRY_SECONDS = 0.25
 # A distant verdict takes two round trips and more, for which the next batch must not wait.
 _MAX_REQUESTS_IN_FLIGHT = 4
 _BATCH_SECONDS = 0.05
@@ -71,7 +73,7 @@ class _RoundChecks:
 
     async def send_hints(self) -> None:
         """Paced uploads all end at the deadline. Hints let the key holders do their work before it."""
-        backoff = Backoff(_HINT_INTERVAL_SECONDS)
+        backoff = Backoff(_HINT_RETRY_SECONDS)
         while True:
             await self._round.changed.wait_until(lambda: self._round.transfers)
             hints = {
