@@ -21,13 +21,30 @@ The stub clients never drop out and load at once, and 92% of the members deliver
 
 ## Results
 
-One run each, at 26dd981a's parent, with rounds of 160 s. The 32-core host had a load average of 45 to 70, and the leader had a core of its own.
+**Both goals for the loop's share are missed, and so is the stall's at 100,000 clients.** No election occurs. One run each, at 51cfc18d, with rounds of 160 s, on quiet AMD EPYC machines of four cores.
 
-| Invited clients | Share of the loop | Longest stall | Elections | Takeover |
+| Invited clients | Share of the loop | Longest stall | Median commit | Takeover; its longest stall |
 |---|---|---|---|---|
-| 107,000 | **0.74** (0.5) | **0.67 s** (0.25) | 0 | 24 s, with a stall of 1.0 s |
-| 10,700 | **0.34** (0.1) | 0.07 s | 0 | 5.5 s |
+| 105,000 | **0.68** (0.5) | **0.74 s** (0.25); 0.23 s in the first round | 3.9 s | 25 s; 0.34 s |
+| 10,600 | **0.41** (0.1) | 0.07 s | 0.6 s | 5.1 s; 0.11 s |
 
+A host with a load average of 45 to 70 gave 0.74 and 0.34, a few commits earlier.
+
+5ec8c67f committed nothing at either size in 480 s, and had six elections. Those runs used the first stub, which reported too many idle clients, and the leader shared its core.
+So each change was measured at a size that all versions survive: 26,000 clients, 12 aggregators, 4 jobs and rounds of 60 s. Each row adds to the one above.
+They are single runs on the busy host. Its load fell from 53 to 23 meanwhile, so a difference below 0.1 means nothing.
+
+| Change | Share of the loop | Longest stall, s | Median commit, s | Sent, kB/s | A takeover's longest stall, s |
+|---|---|---|---|---|---|
+| 5ec8c67f | 0.73 | 0.56 | 4.0 | 285 | 1.21 |
+| [The new allocator](allocator.md) | 0.62 | 0.42 | 1.4 | 240 | 0.89 |
+| Columns, and an early exit in the fleet's sample | 0.54 | 0.25 | 1.3 | 282 | 1.84 |
+| Deltas, incremental deliveries, cached addresses, fewer polls, sliced replies | 0.30 | 0.09 | 0.7 | 76 | 0.40 |
+| A cohort as one field of the record | 0.33 | 0.16 | 0.7 | 87 | 0.21 |
+| Cheap refusals of idle clients | 0.25 | 0.17 | 0.6 | 80 | 0.34 |
+| Fewer objects for the garbage collector; a takeover in smaller steps | 0.30 | 0.13 | 0.8 | 81 | 0.17 |
+
+The fourth row's parts were not measured apart. The last three rows show only at full size. There, idle clients fell from 17% of the profile to 4%, and the longest collection from 0.69 s to about 0.3 s.
 
 ## The design
 
@@ -56,15 +73,18 @@ The minimum is now 6 per job, and the maximum 2,500 for all jobs together.
 
 - The scans were expected to dominate. With 13 jobs, idle clients did: at 10,000 clients, 86% of the first profile was their routing. That run's stub reported the sum of the jobs' demands, where a real aggregator reports at most four times the largest. The stub was corrected, and idle clients still took a fifth.
 - The columns were expected to end the long garbage collections. They lasted up to 0.7 s, because the collector visits every element of a set of ids. A dictionary of strings is not tracked, so the largest sets are now such keys.
+- The busy host was blamed for the missed goals, because a report took 2.5 times as long to decode in the leader as in a microbenchmark. Quiet machines gave the same shares.
 - Thirteen jobs that start in the same second can stall. Two opened round 1 with exactly `min_updates` members, while the others were getting their minimum, and 8% of those never delivered. Only the newest round admits clients, so round 1 waited for its extensions. That is not fixed. The benchmark submits its jobs 3 s apart.
 - Different timing of the exchanges made a deterministic allocation test fail. A round without a deadline waited for members that had withdrawn. It no longer does.
 
 ## What stands in the way
 
-- **The exchanges.** 48 aggregators are polled 100 times a second, whatever the clients do. With the jobs' timers and the revocation leases, that is nearly all of the cost at 10,000 clients.
+The profile is flat, and all of it is Python. About 0.35 of the loop does not depend on the clients, and 100,000 of them add about 0.3.
+
+- **The exchanges.** 48 aggregators are polled 100 times a second, whatever the clients do. At 10,000 clients that takes about half of the time, the jobs' timers a sixth, and the revocation leases a tenth.
   Fewer polls would delay invitations beyond a check-in's timeout. An aggregator should send its batch when it has one, over one open stream.
-- **The reports.** Each costs the leader a JSON decode and about 25 writes. Aggregators could send columns, which the table would take in one array operation.
-- **A commit.** The selection of updates, and the ranking by budget in a job that budgets limit, still loop over a cohort in Python. So does the allocator's grouping, while another job lacks clients.
+- **The reports** take 31% at 100,000 clients: a JSON decode, and about 25 writes each. Aggregators could send columns, which the table would take in one array operation.
+- **A commit.** The selection of updates, which is the likely cause of the longest stall, and the ranking by budget in a job that budgets limit, still loop over a cohort in Python. So does the allocator's grouping, while another job lacks clients.
 - **The record** holds all cohorts, so each write encodes, hashes and stores about 5 MB at 100,000 clients.
-- **A takeover** processes one report per invited client before the last aggregator gets an answer.
+- **A takeover** processes one report per invited client before the last aggregator gets an answer. At 100,000 clients that is longer than the 10 s after which an aggregator of a cluster with sites reports that it has no leader.
 - `RevocationOwner._has_new_node` lists all aggregators for each one's answer: 1 to 2% of the loop's time at 48.

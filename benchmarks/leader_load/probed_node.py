@@ -22,10 +22,13 @@ MIN_STALL_SECONDS = 0.01
 
 async def record_stalls(directory: Path) -> None:
     """Each line has the time, the probe's delay, and the loop's and the garbage collector's CPU time."""
-    collector_seconds = [0.0]
+    collector_seconds, start_times = [0.0], []
 
     def time_collection(phase: str, info: dict) -> None:
-        collector_seconds[0] += time.thread_time() * (1 if phase == "stop" else -1)
+        if phase == "start":
+            start_times.append(time.thread_time())
+        else:
+            collector_seconds[0] += time.thread_time() - start_times.pop()
 
     gc.callbacks.append(time_collection)
     with (directory / "stalls.txt").open("a", buffering=1) as file:
