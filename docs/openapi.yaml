@@ -407,9 +407,9 @@ components:
       type: object
       properties:
         reason:
-          enum: [load_error, no_credential, policy]
-          description: The model does not load, the credential is missing or expired, or the policy forbids the
-            job.
+          enum: [load_error, no_credential, policy, trainer_error]
+          description: The model does not load, the credential is missing or expired, the policy forbids the
+            job, or the trainer has failed in a job that is not private.
         message: {type: string, maxLength: 500, default: '', description: Untrusted text for the operator.}
       required: [reason]
     BudgetReport:

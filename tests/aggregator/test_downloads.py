@@ -124,6 +124,24 @@ async def test_cache_size_is_bounded_and_evicted_files_are_rebuilt(leader, tmp_p
     await wait_until(is_within_limit)
 
 
+@pytest.mark.parametrize("cache_limit_bytes", [1, 30_000])
+async def test_cache_limit_bytes_bounds_the_cache_and_every_file_is_served(tmp_path, cache_limit_bytes):
+    async with run_aggregators(tmp_path, cache_limit_bytes=cache_limit_bytes) as leader:
+        await leader.start_job()
+        history = await commit_rounds(leader, 8)
+        assert sum(bits.nbytes for _, bits in history) > 2 * cache_limit_bytes
+        for digest, bits in history:
+            path = REVISION_PATH.format(digest=digest, source="raw")
+            assert await leader.download_path(path) == bits.tobytes()
+
+        def is_within_limit():
+            with contextlib.suppress(FileNotFoundError):
+                paths = tmp_path.glob("nodes/aggregator-1/data/cache/*")
+                return sum(path.stat().st_size for path in paths) <= cache_limit_bytes
+
+        await wait_until(is_within_limit, 30)
+
+
 @pytest.mark.parametrize("damage", ["flipped_bit", "deleted_file", "deleted_directory", "read_error"])
 @pytest.mark.parametrize("version", [0, 2])
 async def test_damaged_cache_file_is_replaced(leader, tmp_path, damage, version):

@@ -168,6 +168,14 @@ def test_the_planned_gain_clip_exceeds_the_margin_of_the_pause():
     assert job.masking.gain_clip >= 2 * math.log(2.0)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_private_job_of_60_failing_trainers_has_a_notice_after_every_round(seed):
+    settings = {"clients_per_round": 50, "fleet_size": 60, "privacy_epsilon": 8}
+    job = MaskedJob(10**6, PrivacyPolicy(min_sum_size=25), rounds=24, **settings).descriptor
+    history = create_history(job, lambda _: [None] * 50, seed=seed)
+    assert all(find_quality_problem(create_status(job, history[:count])) for count in range(1, 25))
+
+
 @pytest.mark.parametrize(("client_count", "is_hidden"), [(20, True), (2000, False)])
 def test_a_private_job_that_is_too_small_to_show_its_work_says_so(client_count, is_hidden):
     policy = PrivacyPolicy(min_sum_size=2, max_epsilon=8)

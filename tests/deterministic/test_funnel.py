@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -27,6 +28,10 @@ class TrainerCrashError(Exception):
     pass
 
 
+class ProcessCrash(BaseException):
+    """It ends the client without a last check-in."""
+
+
 class FaultyLearner(VirtualTimeLearner):
     """The client's name selects its fault."""
 
@@ -37,7 +42,9 @@ class FaultyLearner(VirtualTimeLearner):
 
     async def train_round(self, plan):
         if self._settings.name == "client-dropped_out":
-            raise TrainerCrashError
+            raise ProcessCrash
+        if self._settings.name == "client-trainer_error":
+            raise TrainerCrashError("text of a chat")
         if self._settings.name.startswith(("client-no_update", "client-withdrawn")):
             await asyncio.Event().wait()
         return await super().train_round(plan)
@@ -65,7 +72,7 @@ def start_client(cluster, name, profile=None, **options):
 
     async def run_client():
         with (
-            contextlib.suppress(TrainerCrashError, UnauthenticatedError),
+            contextlib.suppress(TrainerCrashError, ProcessCrash, UnauthenticatedError),
             DiskStore(cluster.directory / client_id) as store,
             FaultyLearner(CodeTrainer(0, program), store, program) as learner,
         ):
@@ -151,6 +158,54 @@ def test_a_failing_trainer_or_credential_is_a_notice_of_the_cluster(code, health
         await asyncio.sleep(45)
         has_left = code == "dropped_out" and healthy_names == "ab"
         await wait_for_codes(cluster, {code: "offline" if has_left else code}, timeout_seconds=1)
+
+    run_simulation(run_schedule, settings=SETTINGS)
+
+
+@pytest.mark.parametrize("healthy_names", ["a", "ab"], ids=["blocked job", "committing job"])
+def test_a_trainer_that_raises_is_named_until_its_client_returns(healthy_names):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(clients_per_round=3, min_updates=2)
+        for name in ("trainer_error", *healthy_names):
+            start_client(cluster, name)
+        await wait_for_codes(cluster, {"trainer_error": "trainer_error"})
+        await asyncio.sleep(200)
+        funnel = await wait_for_codes(cluster, {"trainer_error": "trainer_error"}, timeout_seconds=1)
+        assert get_losses(funnel)["trainer_error"].details == {}
+        notices = {item.code: item for item in (await cluster.diagnose()).notices}
+        assert "1 client has exited after an error of the trainer" in notices["clients_failing"].message
+        assert not any(item.fix.startswith("Start more clients") for item in notices.values())
+
+        await cluster.kill_host(cluster.network.hosts["client-trainer_error"])
+        with mock.patch.object(FaultyLearner, "train_round", VirtualTimeLearner.train_round):
+            start_client(cluster, "trainer_error")
+            await wait_for_codes(cluster, {"trainer_error": "counted"})
+
+    run_simulation(run_schedule, settings=SETTINGS)
+
+
+def test_a_private_job_gets_no_report_of_a_trainer_that_raises():
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(clients_per_round=3, min_updates=2, privacy_epsilon=8)
+        for name in ("trainer_error", "a", "b"):
+            start_client(cluster, name)
+        await wait_for_codes(cluster, {"trainer_error": "dropped_out"})
+
+    run_simulation(run_schedule, settings=SETTINGS)
+
+
+@pytest.mark.parametrize("name", ["absent", "ineligible", "no_examples", "load_error"])
+def test_only_a_job_without_an_obstacle_advises_more_clients(name):
+    async def run_schedule(cluster):
+        await cluster.start_servers()
+        await cluster.start_job(eligibility={"name": ("a",)} if name == "ineligible" else {})
+        if name != "absent":
+            start_client(cluster, name)
+        await asyncio.sleep(200)
+        (notice,) = (item for item in (await cluster.diagnose()).notices if item.code == "job_overdue")
+        assert notice.fix.startswith("Start more clients" if name == "absent" else "Run `fedlap fleet funnel")
 
     run_simulation(run_schedule, settings=SETTINGS)
 

@@ -5,13 +5,13 @@ import contextlib
 import shutil
 import time
 from collections.abc import Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 from fedlap.aggregator.download.cache import FileCache
 from fedlap.aggregator.session import JobSession
 from fedlap.aggregator.state import AggregatorState
 from fedlap.protocol.layout import ModelLayout
+from fedlap.runtime.config import NodeConfig
 
 # The rest is for the log, for files being built or deleted, and for the uploads of one interval.
 _USABLE_SHARE = 0.93
@@ -58,10 +58,9 @@ def compute_disk_limits(
     return DiskLimits(usable_bytes - min_cache_bytes, max(cache_bytes, min_cache_bytes))
 
 
-async def limit_disk_continuously(
-    state: AggregatorState, cache: FileCache, directory: Path, max_spool_bytes: int
-) -> None:
-    """Follow the space that other writers leave in `directory`."""
+async def limit_disk_continuously(state: AggregatorState, cache: FileCache, config: NodeConfig) -> None:
+    """Follow the space that other writers leave in the data directory, up to the limits of `config`."""
+    directory, max_spool_bytes = config.data_directory, config.spool_limit_bytes
 
     def measure_available_bytes() -> int:
         return shutil.disk_usage(directory).free + state.spool.allocated_bytes + cache.size_bytes
@@ -73,7 +72,7 @@ async def limit_disk_continuously(
             available_bytes = await asyncio.to_thread(measure_available_bytes)
             peak_bytes = sum(item.quota.peak_bytes for item in state.sessions.values() if item.rounds)
             limits = compute_disk_limits(_list_cached_layouts(state), available_bytes, peak_bytes)
-            cache.set_limit(limits.cache_bytes)
+            cache.set_limit(min(limits.cache_bytes, config.cache_limit_bytes or limits.cache_bytes))
             # What remains above the limit is in use, and cannot be evicted.
             excess_bytes = max(cache.size_bytes - limits.cache_bytes, 0)
             state.spool.limit_bytes = min(max(limits.spool_bytes - excess_bytes, 0), max_spool_bytes)

@@ -103,8 +103,6 @@ async def _follow_lineage(directory: Path, stop_requested: asyncio.Event) -> Non
                 sample_file.save_continuously(),
                 key_holder_probe.run(),
                 revocations.store.save_continuously(),
-                limit_disk_continuously(
-                    state, cache, node.config.data_directory, node.config.spool_limit_bytes
-                ),
+                limit_disk_continuously(state, cache, node.config),
                 downloads.prefetch_continuously(),
             )

@@ -53,14 +53,15 @@ class PaceReport(Message, frozen=True):
     """From the end of a round until its update is encoded. The next round runs meanwhile."""
 
 
-RefusalReason = Literal["load_error", "no_credential", "policy"]
+RefusalReason = Literal["load_error", "no_credential", "policy", "trainer_error"]
 
 
 class JobRefusal(Message, frozen=True):
     """Why the client cannot take part in CheckIn.job_id."""
 
     reason: RefusalReason
-    """The model does not load, the credential is missing or expired, or the policy forbids the job."""
+    """The model does not load, the credential is missing or expired, the policy forbids the job, or the
+    trainer has raised. A private job never gets "trainer_error", because a chat may be the cause."""
     message: Annotated[str, msgspec.Meta(max_length=MAX_REFUSAL_LENGTH)] = ""
     """Untrusted text for the operator."""
 

@@ -41,11 +41,10 @@ LOSS_REASONS = {
     "withdrawn": LossReason("counted", "became unavailable or moved to another job during a round"),
     "outage": LossReason("counted", "cannot deliver, because servers are unavailable"),
     "credential_refused": LossReason("counted", "have a credential that the key holders refuse", True),
+    "trainer_error": LossReason("counted", "have exited after an error of the trainer", True),
     "dropped_out": LossReason("counted", "stopped checking in during a round (crash or lost link)", True),
     "no_update": LossReason(
-        "counted",
-        "delivered no valid update in time (failing, hung or slow trainer, or blocked upload)",
-        True,
+        "counted", "delivered no valid update in time (hung or slow trainer, or blocked upload)", True
     ),
 }
 """By reason code."""

@@ -76,6 +76,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Ended jobs that stay exportable; None keeps all. Each costs a model and its patches per coordinator."""
     spool_limit_bytes: Annotated[int, msgspec.Meta(ge=1)] = 256 * 2**30
     """An aggregator sheds uploads above this many spooled bytes, or earlier if its disk is smaller."""
+    cache_limit_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """Of an aggregator's download cache. None follows the disk. An evicted file must be built again."""
     failure_timeout_seconds: Annotated[float, msgspec.Meta(ge=1, le=20)] | None = None
     """For a coordinator: the silence after which a server has failed. None follows the longest rounds."""
     thread_limit: Annotated[int, msgspec.Meta(ge=0)] = 0

@@ -29,7 +29,7 @@ from fedlap.client.state.reports import (
     has_urgent_report,
 )
 from fedlap.client.state.servers import ServerDirectory
-from fedlap.protocol.device_messages import CheckIn, CheckInReply
+from fedlap.protocol.device_messages import CheckIn, CheckInReply, JobRefusal
 from fedlap.protocol.encoding import compute_digest, encode_message
 from fedlap.protocol.errors import ConflictError, FedlapError
 from fedlap.protocol.manifest import ManifestChain
@@ -85,6 +85,8 @@ class ClientMachine:
         self._request, self._replied_at = CheckIn(), 0.0
         self._sleep_seconds = 0.0
         self._exit: ops.Exit | None = None
+        self._trainer_error: Exception | None = None
+        """It ends the client once the service has been told."""
         self._completed_digest: str | None = None
         self._ending_digest: str | None = None
         self._descriptor_backoff, self._disk_backoff = Backoff(), Backoff(*_DISK_FULL_RETRY_RANGE_SECONDS)
@@ -232,11 +234,23 @@ class ClientMachine:
         elif operation is self._check_ins.operation:
             self._handle_check_in_end(ended, snapshot)
         elif job is not None:
+            self._handle_job_operation_end(job, ended, snapshot)
+
+    def _handle_job_operation_end(self, job: JobState, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
+        # In a private job no report may depend on a chat, and an error of the trainer can.
+        may_report_error = ended.operation is job.compute.operation and job.chain.descriptor.guarantee is None
+        try:
             job.handle(ended, snapshot, self._servers)
-            is_refused = snapshot.now < job.credential_retry_at
-            if is_refused and self._enrolment and has_expired(job.privacy.credential, snapshot.unix_time):
-                self._refused_credential_digest = job.privacy.credential_digest
-                self._adopt_enrolment(self._enrolment, snapshot)
+        except Exception as error:
+            if not (may_report_error and error is ended.error):
+                raise
+            self._trainer_error = error
+            self._leave(snapshot, 0.0, should_release=True)
+            return
+        is_refused = snapshot.now < job.credential_retry_at
+        if is_refused and self._enrolment and has_expired(job.privacy.credential, snapshot.unix_time):
+            self._refused_credential_digest = job.privacy.credential_digest
+            self._adopt_enrolment(self._enrolment, snapshot)
 
     def _handle_check_in_end(self, ended: ops.Ended, snapshot: ops.Snapshot) -> None:
         job, position = self.job, self._check_ins.position
@@ -319,6 +333,8 @@ class ClientMachine:
             case "leaving", ops.SendCheckIn():
                 self._check_ins.reply = replace(self._check_ins.reply, is_invited=False)
                 self._operation = ops.CloseConnections()
+            case "leaving", _ if self._trainer_error is not None:
+                self._actions.append(ops.Exit(self._trainer_error))
             case "leaving", _:
                 remaining_seconds = self._idle_schedule.get_remaining_seconds(snapshot.unix_time)
                 self._start_sleep(max(self._sleep_seconds, remaining_seconds))
@@ -523,6 +539,8 @@ class ClientMachine:
         self._sleep_seconds = sleep_seconds
         if should_release:
             request = replace(self._create_request(snapshot), is_available=False, has_examples=True)
+            if self._trainer_error is not None:
+                request = replace(request, refusal=JobRefusal("trainer_error"))  # Its text may quote a chat.
             self._operation = self._check_ins.create_release(request) or self._operation
 
     def _create_request(self, snapshot: ops.Snapshot) -> CheckIn:

@@ -267,7 +267,7 @@ class RenewCredential(NamedTuple):
 
 
 class Exit(NamedTuple):
-    """With stop_after_job: the client's part in a job is over, or failed with `error`."""
+    """The trainer has raised `error`, or with stop_after_job the client's part in a job is over or failed."""
 
     error: Exception | None = None
 

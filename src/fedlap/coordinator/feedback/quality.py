@@ -30,8 +30,6 @@ _MAX_SHARE_ERROR = 0.1
 _TARGET_WORK_ERROR = 0.01
 _WORK_ERRORS = 3.0
 _MAX_WARNED_WORK_SHARE = 0.5
-# Before this many rounds, even a job of a sufficient size may not show its work.
-_MIN_HIDDEN_ROUNDS = 4
 
 
 def estimate_work_share(rounds: Sequence[RoundStatistics], name: ShareName) -> Estimate | None:
@@ -167,7 +165,7 @@ def _describe_missing_work(rounds: Sequence[RoundStatistics]) -> str | None:
 
 def _is_work_hidden(rounds: Sequence[RoundStatistics]) -> bool:
     """Return whether the pooled rounds are within _WORK_ERRORS standard errors of holding no work at all."""
-    if len(rounds) < _MIN_HIDDEN_ROUNDS:
+    if not rounds:
         return False
     pool = PooledStatistics(rounds[-MAX_POOLED_ROUNDS:])
     shares = [item for item in (pool.estimate_share("step_share"), pool.estimate_training_share()) if item]

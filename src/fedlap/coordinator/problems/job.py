@@ -11,8 +11,8 @@ _OUTAGE_CODES = ("no_aggregator", "no_key_holder", "aggregators_full")
 _DELIVERY_CODES = ("below_min_updates", "training", "small_cohort", "uploading")
 _DEFAULT_FIX = "Check the logs of the leader and the aggregators; see docs/runbook.md#a-round-stays-open."
 _REFUSAL_FIX = (
-    "Clients are in contact, but do not deliver. Check their logs, and the aggregators' for refused uploads; "
-    "see docs/runbook.md#uploads-are-refused."
+    "Clients are in contact, but do not deliver. Check their logs, and those of the aggregators and of any "
+    "load balancer for refused uploads; see docs/runbook.md#uploads-are-refused."
 )
 _FIXES = {
     "waiting_for_clients": "Clients are in contact, but do not get ready. Check their logs and downloads.",
@@ -38,8 +38,11 @@ def find_job_problem(job: JobStatus, queued_count: int, node_problems: Sequence[
     fix = _FIXES.get(job.reason_code, _DEFAULT_FIX)
     if job.progress.lacks_clients:
         fix = "Start more clients, and check that they reach the aggregators. See `fedlap job status`."
-        if job.spec.eligibility:
-            fix = f"Check the eligibility in `fedlap fleet funnel {job.job_id}`. If it is right: {fix}"
+        if job.spec.eligibility or job.client_refusals:
+            fix = (
+                f"Run `fedlap fleet funnel {job.job_id}`, which shows why clients are excluded or cannot "
+                "take part. More clients help only if they are eligible and have none of those causes."
+            )
     if node_problems:
         fix = f"Resolve the other problems first. If the job still waits: {fix}"
     if job.reason_code in _OUTAGE_CODES:
@@ -67,7 +70,7 @@ def find_quality_problem(job: JobStatus) -> Problem | None:
     if job.quality.warning is None:
         if UNVERIFIED_WORK not in (job.quality.limitation or ""):
             return None
-        fix = "Check the clients' logs. A higher clients_per_round or privacy_epsilon would show their work."
+        fix = "Check the clients' logs. More rounds, clients or privacy_epsilon would show their work."
         return Problem("work_unverified", None, f"Job {job.job_id}: {UNVERIFIED_WORK}.", fix, job.job_id)
     fix = (
         "Check the clients' logs, trainers and chats. If the trainers fail, "
