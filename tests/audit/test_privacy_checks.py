@@ -213,6 +213,8 @@ async def test_update_above_the_clipping_norm(tmp_path, monkeypatch):
         return compute_limits(replace(masking, clip_level=1.01 * masking.clip_level), *arguments)
 
     monkeypatch.setattr(masked_format, "compute_norm_limits", compute_larger_limits)
+    # The default retry shrinks an update by 2%, which would undo the planted 1%.
+    monkeypatch.setattr(masked_encoder, "_RETRY_SHRINKAGE", 0.999)
     assert "exceeds the clipping norm" in list_details(await run_job(tmp_path), "P6")[0]
 
 

@@ -89,7 +89,9 @@ class Device:
                 if device.should_hold(update):
                     device.held_updates.append(update)
                     await device._releases[update.round].wait()
-                return device.transform_update(await super().save_update(update))
+                saved_update = await super().save_update(update)
+                # An overlapping save can have replaced transform_update meanwhile.
+                return device.transform_update(saved_update)
 
         with HoldingStore(self.directory) as store, TrainerLearner(self.trainer, store) as learner:
             async with self.http_type(create_client_context(profile.ca_certificate), profile.token) as http:
