@@ -16,7 +16,7 @@ from tests.coordinator.allocation_model import (
     ModelFleet,
 )
 
-SEEDS = sorted({*range(int(os.environ.get("ALLOCATION_SEED_COUNT", 25))), 26, 90})
+SEEDS = sorted({*range(int(os.environ.get("ALLOCATION_SEED_COUNT", 25))), 26, 90, 99})
 for_each_seed = pytest.mark.parametrize("seed", SEEDS)
 
 PRIORITIES = (0.01, 1, 1, 100)

@@ -91,9 +91,19 @@ class ClientAllocator:
             others, previous_state = self._list_other_shares(share.job_id), share.state
             usable_count = sum(item.usable_counts[share.job_id] for item in others)
             has_untried_clients = share.client_count + usable_count >= share.descriptor.min_updates
-            share.update_state(self._can_reach_minimum(share), has_untried_clients, now)
+            awaits_timeout = any(self._holds_missing_clients(item, share) for item in others)
+            share.update_state(self._can_reach_minimum(share), has_untried_clients, awaits_timeout, now)
             if others and share.state is AllocationState.TIMED_OUT and previous_state is not share.state:
                 self._release_stalled_clients(share, now)
+
+    @staticmethod
+    def _holds_missing_clients(holder: JobShare, share: JobShare) -> bool:
+        """Return whether the retrying `holder` has enough clients that have not failed in `share`."""
+        if not (holder.is_retrying and share.failed_ids and share.state is AllocationState.WAITING):
+            return False
+        clients = (item for item in holder.job.list_held_clients() if item.client_id not in share.failed_ids)
+        usable_count = sum(share.can_use(item.check_in) for item in clients)
+        return share.client_count + usable_count >= share.descriptor.min_updates
 
     def _can_reach_minimum(self, share: JobShare) -> bool:
         surplus_count = sum(item.surplus_counts[share.job_id] for item in self._shares.values())

@@ -138,6 +138,11 @@ class JobShare:
         return client_id in self.job.member_ids or self.job.has_client(client_id)
 
     @property
+    def is_retrying(self) -> bool:
+        """The job runs again after a commit timeout, and has not committed since."""
+        return self.state is AllocationState.RUNNING and self._timeout_count > 0
+
+    @property
     def lacks_working_clients(self) -> bool:
         return self.present_count - self.demand.stalled_count < self.descriptor.min_updates
 
@@ -165,8 +170,14 @@ class JobShare:
             self.failed_ids.clear()
         self._enter_state(AllocationState.RUNNING, now)
 
-    def update_state(self, can_reach_minimum: bool, has_untried_clients: bool, now: float) -> None:
-        """Make the transition that is due. `has_untried_clients`: the minimum needs none of `failed_ids`."""
+    def update_state(
+        self, can_reach_minimum: bool, has_untried_clients: bool, awaits_timeout: bool, now: float
+    ) -> None:
+        """Make the transition that is due.
+
+        `has_untried_clients`: the minimum needs none of `failed_ids`.
+        `awaits_timeout`: another job will release such clients at its next commit timeout.
+        """
         timeout_seconds = self.commit_timeout_seconds
         match self.state:
             case AllocationState.RUNNING:
@@ -175,6 +186,8 @@ class JobShare:
                 self._enter_state(AllocationState.WAITING, now)
             case AllocationState.WAITING if can_reach_minimum:
                 self._enter_state(AllocationState.RUNNING, now)
+            case AllocationState.WAITING if awaits_timeout:
+                pass
             case AllocationState.WAITING if not has_untried_clients or now > self._since + timeout_seconds:
                 self._extension_count += bool(self.failed_ids)
                 self.failed_ids.clear()
