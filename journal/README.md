@@ -172,6 +172,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The tests that the fixes of 0.4.0 changed](changed-tests.md) |
 |  | [Model review of the checks that 0.5.0 deleted or changed](changed-tests/review.md) |
 |  | [Model review of the checks that changed after 0.5.0](changed-tests/after-0.5.0.md) |
+|  | [Model review of the checks that changed with job format 7](changed-tests/review-of-format-7.md) |
 |  | [A model tester checks the servers](server-tester.md), and [the tests that it changed](changed-tests/server-tester.md) |
 |  | [A model tester runs sites, the small client, the CDN and rehearsals](site-and-client-tests.md) |
 |  | [A model tester ships three monthly models](fleet-tester.md) |

@@ -44,6 +44,8 @@ The earlier figures come from the simplified schedulers of 5ec8c67f, so the colu
 | Beside a slow or hung job, a healthy one falls below its minimum | 57 of 300 | 0 of 300 | 0 of 300, and no period is late by more than a tick |
 | Seeds in which a viable job does not finish among failing clients | | 17 of 81 | 0 of 81 in each of the three properties, within 12 hours |
 
+A [later review](changed-tests/review-of-format-7.md) ran 200 seeds, and found three in which a viable job starves. Two remain as expected failures.
+
 With 20 jobs of 4 to 375 clients, priorities from 0.01 to 100 and two thirds of the clients, every job commits, and no period exceeds its training time by 15%.
 
 On real processes, with six clients on a busy host, a healthy job's period stayed at 0.4 to 0.8 s while a job of priority 100 hung two clients, and after its timeout two more.

@@ -18,6 +18,10 @@ from tests.coordinator.allocation_model import (
 
 SEEDS = sorted({*range(int(os.environ.get("ALLOCATION_SEED_COUNT", 25))), 26, 90, 99})
 for_each_seed = pytest.mark.parametrize("seed", SEEDS)
+STARVING_SEEDS = (143, 198)
+STARVATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the attempts of jobs that fail can repeat the same clients"
+)
 
 PRIORITIES = (0.01, 1, 1, 100)
 LOAD_SECONDS = (5, 5, 20, 75, 200)
@@ -101,7 +105,10 @@ def check_isolation(seed):
     assert not healthy.lost_round_count and not healthy.withdrawn_ids, seed
 
 
-@for_each_seed
+@pytest.mark.parametrize(
+    "seed",
+    [pytest.param(seed, marks=[STARVATION] * (seed in STARVING_SEEDS)) for seed in {*SEEDS, *STARVING_SEEDS}],
+)
 def test_every_job_that_would_finish_alone_finishes(seed):
     generator, viable_jobs = random.Random(seed), []
     fleet, stable_ids = create_fleet(generator, generator.randint(4, 10), generator.randint(0, 4))

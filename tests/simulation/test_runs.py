@@ -93,7 +93,8 @@ def test_real_training_runs_on_loopback_where_namespaces_are_refused(tmp_path, m
         "data={train='chats.jsonl',eval='chats.jsonl'}",
         "fleet={population=2,clients_per_round=2}",
         "cluster={coordinators=1,aggregators=1}",
-        "job={local_steps=4,max_length=64,learning_rate=1e-3,privacy_epsilon=inf,update_rms=4e-3}",
+        # In rounds of milliseconds, the clients would sometimes omit stripes, which triples the error.
+        "job={local_steps=4,max_length=64,learning_rate=1e-3,privacy_epsilon=inf,round_seconds=3}",
     ]
     report = run_simulation(load_scenario(write_scenario(tmp_path), overrides), tmp_path / "run")
     assert (report.errors, report.shaping, report.rounds_committed) == ([], "none", 3)
