@@ -11,3 +11,5 @@
 | `audit/test_privacy_checks.py`, the test of missing masks | It plants its zeros in `KeystreamReader` | The key holders read masks with it |
 | `codec/test_stripes.py`, `audit/test_privacy_checks.py::test_wrong_divisor` | They use `locate_runs` and `compute_mean` | A mean is gathered by range in block order, no longer scattered by stripe. The expected values are the same |
 | `deterministic/test_successive_congestion.py::test_only_a_leader_without_a_late_heartbeat_resets_the_timeouts` | Replaced by `test_a_version_resets_all_timeouts_only_if_a_majority_was_on_time`, on a simulated cluster | Its rule was the [bug](../bugs/new-successive-congested-leaders.md): lateness at one follower must not keep its timeout. Lateness at both still does |
+| `coordinator/test_corrupt_blobs.py::test_no_grid_is_computed_from_bytes_that_change_after_their_verification` | It damages the blocks in `Submission._add_grid` | The submission no longer calls `add_grid`. The situation and the assertions are the same |
+| `replication/test_distant_peers.py::test_prefetched_blobs_arrive_in_ranges_while_another_write_announces_its_own` | Its wrapper passes `slots` on | `download_rest` has that new parameter |
