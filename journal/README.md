@@ -140,6 +140,7 @@ demo and the simulation; the README and the performance page were written after 
 |  | [The cost of committing a 200 MB block](commit-cost.md) |
 |  | [The steps of a commit](commit-steps.md) |
 |  | [The commit at three sites and with 200 MB blocks: shared writes, masks, noise and bytes](commit-pipeline.md) |
+|  | [Submissions, and the bulk data of a commit](submission-and-bulk-data.md) |
 |  | [Small transfers belong on the event loop](small-transfers.md) |
 |  | [What delays a round of 2,200 phones](wide-critical-path.md) |
 |  | [Scaling out the aggregators, and what breaks at ten times the phones](scaling.md) |

@@ -49,12 +49,17 @@ Downloads from one peer now share twelve ranges.
 
 | | Commit | Reduce | Store sums | Unmask | Store and replicate |
 |---|---|---|---|---|---|
-| Before, with twelve ranges per blob | 4.0 | 0.37 | 1.48 | 0.29 | 1.21 |
+| Before, with twelve ranges per blob | 4.0 | 0.37 | 1.48 | 0.29 | 1.22 |
 | The first two changes | 3.7 | 0.46 | 1.32 | 0.24 | 1.20 |
+| All changes, with twelve ranges per peer; the key holders led at the same site | 2.6 | 1.39 | 0.46 | 0.04 | 0.42 |
+| The same, but with reduces of 4 MiB, and the key holders at another site | 3.4 | 1.50 | 0.82 | 0.23 | 0.44 |
 
-That difference is within the noise. Both runs had the slow connections described above, and the last version was not timed on a quiet machine.
+The first two rows had the slow connections described above, and a load average of about 25. The last two had 5 to 30, and later changes to the release.
 
-A leader's first commit takes about 7 s, on cold connections.
+**The reduce takes either 0.3 to 0.4 s, or 1.4 to 1.6 s,** which is the time of a new connection. In the last two runs the same three of those five rounds were slow, so the size of a range is not the cause.
+With 18 clients the set of aggregators that hold an update may change, and with it the tree; that was not isolated. The other rounds took 1.6 to 2.2 s with ranges of 2 MiB.
+
+A leader's first commit takes 3 to 8 s, on cold connections.
 
 ## Where the interpreter lock goes
 
@@ -70,6 +75,7 @@ A leader's first commit takes about 7 s, on cold connections.
 
 **The lock goes to work per update, not to bulk data.** The reduce and the unmasking together took 0.14 to 0.28 s of wall time, with their TLS.
 The slow commits had a loop that scans of all clients had saturated, and [those scans are gone](leader-load.md).
+With three busy processes on the leader's core, two commits took 3.2 and 3.4 s, without an election. Of that, 1.5 s were the build, which needs the core and would get no more of it in a process.
 
 So the selection moved to a thread, and ranks only the updates that share a client or a credential. In CPU time, three runs each:
 
