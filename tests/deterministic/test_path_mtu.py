@@ -4,15 +4,30 @@ import asyncio
 import dataclasses
 import itertools
 
+import msgspec
 import pytest
 
+from fedlap.protocol.key_holder_messages import RELEASE_PATH
 from fedlap.replication.path_mtu import PathMtuProbe
 from fedlap.runtime import link_probe
+from fedlap.runtime.key_holders import KeyHolderClient
 from tests.deterministic import faults
 from tests.deterministic.cluster import Settings, run_simulation
 from tests.deterministic.hosts import Link
 
 SETTINGS = Settings(key_holder_count=3, rounds=6, client_count=8, clients_per_round=8)
+
+
+@pytest.fixture
+def enlarge_releases(monkeypatch):
+    """Give a release request the 6.6 kB of 600 updates, in a field that the key holders ignore."""
+
+    async def post_message(client, path, message, *arguments, post=KeyHolderClient._post, **options):
+        if path == RELEASE_PATH:
+            message = msgspec.to_builtins(message) | {"padding": "0" * 6000}
+        return await post(client, path, message, *arguments, **options)
+
+    monkeypatch.setattr(KeyHolderClient, "_post", post_message)
 
 
 def get_epoch(cluster, role):
@@ -172,6 +187,7 @@ def test_leader_stays_if_no_coordinator_s_large_packets_reach_an_aggregator():
 
 
 @pytest.mark.parametrize("round_trip_seconds", [0.0, 0.15])
+@pytest.mark.usefixtures("enlarge_releases")
 def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over(round_trip_seconds):
     async def run_schedule(cluster):
         await cluster.start()
@@ -187,6 +203,7 @@ def test_key_holder_leader_that_receives_no_jumbo_frames_hands_over(round_trip_s
     assert not run_simulation(run_schedule, 0, settings).checker.violations
 
 
+@pytest.mark.usefixtures("enlarge_releases")
 def test_leader_stays_if_no_coordinator_s_jumbo_frames_reach_a_key_holder():
     """With this round trip, only the leader's timeout suffices for a verdict, and a follower's does not."""
 
