@@ -74,3 +74,8 @@ With six aggregators the change costs about 7 CPU ms per update at the target's 
 
 Two options were rejected by calculation. Opening round 1 at 1.3 x `min_updates` starts 15 s sooner, and loses 35% of a round of 160 s.
 An equal reserve for each combination of attributes helps rare ones, but starves a job for the commonest one once there are hundreds.
+
+## Two deterministic seeds that failed on the way
+
+`test_every_viable_job_finishes_among_random_jobs_and_clients` failed for seed 9 at 234d7d74, and for seed 1 at a7138238: a viable job missed its 600 s beside failing ones.
+Fixes of the allocator followed each failure, and all 13 seeds pass at 4752c2d9 with the test unchanged. Neither failure was diagnosed, so a shifted schedule may hide the same starvation that the model shows in 2 of 200 seeds.

@@ -42,9 +42,11 @@ The rate counts from the first hint. Each round's sums are verified.
 | 4 | 1,900 to 2,100 | 600, 533, 541, 505 | 1.13 to 1.22 |
 | 8, shared with the aggregators | 1,300 | 1,138 | 1.00 |
 | 8, likewise | 3,600 | 1,023 | 1.07 |
+| 8, with the aggregators on other cores; two runs side by side on a quiet host | 1,500 | 1,243, 920 | 1.00, 1.03 |
+| 8, likewise | 4,500 | 1,207, 1,071 | 1.02, 1.08 |
 
 At 150 a second, the peak of the target, a verdict took 0.16 s, and 0.33 s for the slowest 1%. From the deadline to the sums took 0.7 s.
-On eight cores the overloaded run reached 90% of the other. It ran once, and its CPU time per mask was 8% higher.
+On eight shared cores the overloaded run reached 90% of the other, and its CPU time per mask was 8% higher. On eight cores of their own, the overloaded runs reached 97% and 116%.
 
 The leader's own process takes 0.6 to 1.1 ms per update at these rates, and 3.1 ms at 150 a second, where nearly every update has its own requests.
 With tiny masks it recorded 2,257 verdicts a second, at 0.34 ms each.

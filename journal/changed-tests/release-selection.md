@@ -14,3 +14,4 @@ No test was deleted. A `ReleaseRequest` now has a `Selection` instead of the con
 
 Two tests of `tests/deterministic/test_path_mtu.py` drop the coordinators' packets above 4,000 bytes to the key holders. Their release of 24 updates had 6.5 kB, and now has under 1 kB, so one test's fault no longer fired.
 The fixture `enlarge_releases` pads the request to its former size. Limits, timing and seeds are unchanged.
+A model reviewer found both as strict as before. In the handover's test, the fault first hits the aggregators' requests.
